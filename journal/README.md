@@ -40,6 +40,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [listener-overload](listener-overload.md) | An overloaded listener stops reading first, and refuses at most one read in eleven | Yes |
 | [listener-outage](listener-outage.md) | Followers take the overflow while half of the listeners are away or cold, and voters keep their pacing | Yes |
 | [restarting-listeners](restarting-listeners.md) | What a restart costs, when a listener starts to serve, and why its buffers stay large | Yes |
+| [mass-fill](mass-fill.md) | A filling listener keeps its checkpoint, and a crowd neither copies from small listeners nor pushes them down the tree | Yes |
 | [starved-listeners](starved-listeners.md) | Optional moves displace nobody by size, and a busy one-core listener leaves new copies to the voters | Yes. Pacing copies by lag lost |
 | [hung-disks](hung-disks.md) | A listener times a read of its own, and refuses reads while that hangs. Only readers that ask are sent away from a stale node | Yes |
 | [one-call-and-one-table](one-call-and-one-table.md) | A call carries a read's last check, and one table describes the operations | Yes |
@@ -54,7 +55,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [retry-budget](retry-budget.md) | One budget pays for a client's hedges, pings and dials | Yes |
 | [idle-clients](idle-clients.md) | Idle clients sleep and share threads, and nodes tell them of changes | Yes |
 | [waiting-in-batches](waiting-in-batches.md) | A read waits for the disk in its batch | Yes |
-| [lone-callers](lone-callers.md) | A trace of lone callers, and a shortcut past Netty for short TLS messages | Yes |
+| [lone-callers](lone-callers.md) | Traces of lone callers, a shortcut past Netty for short TLS messages, and the figures of 0.6.0 at full size | Yes |
 | [lone-requests](lone-requests.md) | What the collector and the request path cost lone callers | Partly |
 
 ## Writes
@@ -107,6 +108,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [audit-without-a-pin](audit-without-a-pin.md) | The apply step keeps the digest of what an audit has read | Yes |
 | [archive-keeps-what-any-node-has](archive-keeps-what-any-node-has.md) | The archiver fetches any part of a gap, and replays a lost first base | Yes |
 | [merging-less](merging-less.md) | Each key range of a listener's store merges at its own pace | Yes |
+| [merging-on-several-cores](merging-on-several-cores.md) | A listener that is behind merges several key ranges at once | Yes |
 
 ## Interfaces and credentials
 
@@ -193,7 +195,7 @@ The reviews are model-labelled.
 | [review-of-speed-and-quorum-changes](review-of-speed-and-quorum-changes.md) | A review of the announcement, the entries for the time, and the faster read and write paths | Its fixes are |
 | [review-of-changed-tests](review-of-changed-tests.md) | A review of tests and cases that changed after 0.2.0, and of whether some fixes' tests fail without them | Its fixes are |
 | [eased-tests](eased-tests.md) | What became of the tests that were eased before 0.4.0, or could fail by chance | Its changes are |
-| [shortening-the-manual](shortening-the-manual.md) | What left the manual for this journal, and why the rest stays | Yes |
+| [shortening-the-manual](shortening-the-manual.md) | What left the manual, and how the reference for commands is generated | Yes |
 | [dropped-promises](dropped-promises.md) | Which promises the manual of 0.4.0 had weakened or dropped, whether they hold, and their tests | As of 0.5.0 |
 | [review-of-the-fixes-for-0.4.0](review-of-the-fixes-for-0.4.0.md) | A review of the changes of protocol in 0.4.0, and of the tests that they changed | Its fixes are |
 | [review-of-the-features-of-0.4.0](review-of-the-features-of-0.4.0.md) | A review of the first election, the archive in a bucket, the Hadoop connector, key ranges, and tests that changed after 0.3.0 | Its stricter tests are |
@@ -208,6 +210,10 @@ The reviews are model-labelled.
 | [review-of-the-core-of-0.6.0](review-of-the-core-of-0.6.0.md) | A review of links, heavy entries, totals and the client, with recorded histories, and why a crowd loads the voters | Its test is |
 | [review-of-versions](review-of-versions.md) | A review of versions, which found an entry that no node could apply | Its fixes are |
 | [review-of-the-python-package](review-of-the-python-package.md) | A review of the Python package and the JSON calls, with recorded jobs while nodes fail | Its fixes are |
+| [review-of-the-last-changes-of-0.6.0](review-of-the-last-changes-of-0.6.0.md) | A review of crowds' copies, a store's renewal, tenants' pins and the tests that changed last | Its fix is |
+| [review-by-a-newcomer](review-by-a-newcomer.md) | A deployment with TLS, the proxy, the wheel and the tutorial, from the manual alone | Its fixes are |
+| [last-fixes-of-the-s3-path](last-fixes-of-the-s3-path.md) | A store's repeated put, tenants and others' pins, the proxy beside 0.5.0, and proofs for 40,000 buckets | Yes |
+| [promises-of-0.6.0](promises-of-0.6.0.md) | Recorded histories of every interface, real jobs and an upgrade, what checked each promise, and what got weaker | Its case is, and long versions in the rigs |
 | [last-histories-of-0.4.0](last-histories-of-0.4.0.md) | Every interface under faults on the final code, checked against each promise | Its fixes and recorder are |
 | [histories-of-0.5.0](histories-of-0.5.0.md) | Recorded histories with an upgrade, damaged disks and high write rates, and what checked each promise | Its case is |
 | [outside-cases-on-0.4.0](outside-cases-on-0.4.0.md) | The independent cases on this release, and which were adapted | No |
@@ -232,12 +238,14 @@ The reviews are model-labelled.
 | [release-0.1.0-figures](release-0.1.0-figures.md) | Every recorded run of that release | No. [performance.md](../docs/reference/performance.md) has the current figures |
 | [release-0.3.0-figures](release-0.3.0-figures.md) | Every figure that 0.3.0 published | No |
 | [release-0.4.0-figures](release-0.4.0-figures.md) | The figures of 0.4.0, with those of 0.3.0 and of earlier builds beside them | As of 0.4.0 |
+| [release-0.6.0-figures](release-0.6.0-figures.md) | Every run of 0.6.0 with its data in memory, beside 0.5.0, the baseline and SOFAJRaft | A measurement |
 | [tuned-thresholds](tuned-thresholds.md) | Reasons and thresholds that the manual leaves out | Yes |
 | [the-number-in-0.4.0](the-number-in-0.4.0.md) | The main job on an idle machine, beside 0.3.0, before the work on bursts | Yes |
 | [bursts](bursts.md) | The doubled second: a shorter tick, `core` ahead of the loops, late reads that stepped aside, since removed, and the generator's faults | Yes |
 | [ten-minutes-and-the-peer](ten-minutes-and-the-peer.md) | The main job for ten minutes, `engines`, the best peer, a listener with little memory, and S3 | Yes |
 | [one-machine-at-the-release](one-machine-at-the-release.md) | Which floors for one machine 0.4.0 meets, from one commit beside 0.3.0 | Yes |
 | [a-thousand-listeners](a-thousand-listeners.md) | 1,002 listeners with half a core each: unused links are closed, and the fill and the tree fail under starvation | Yes |
+| [clusters-at-release-0.6.0](clusters-at-release-0.6.0.md) | Twenty and 1,002 listeners again: both carry 1,500,000 reads/s, and most floors of latency are missed | Figures only |
 | [twenty-listeners-in-three-zones](twenty-listeners-in-three-zones.md) | Tessellate's cluster before 0.6.0: 35,000 small clients hold, and failovers miss their floors on busy hosts | Yes |
 | [thousand-nodes](thousand-nodes.md) | 500 machines with 50 million keys: the fill, the peak, faults, and why routed reads wait for each other | Yes |
 | [twenty-listeners](twenty-listeners.md) | Separate machines with 50 million keys: ten minutes at full load, a failed leader, restarts, 8,000 clients, and why reads fail when listeners return | Yes |

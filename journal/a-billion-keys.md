@@ -68,7 +68,7 @@ Ledgerview took 1.3 GB of memory, 131 open files and 120 MB of disk.
 - **We ran into none of the limits that we expected.** A key takes 51 and 68 bytes, as in small stores. Opening a store did not hold up the restart, which had taken 8.5 s with half the keys on a busy machine.
 - **The worst reads came after the restart, and not while the listener was away.** From the kill on, the seconds' p99s were 553, 93, 8, 6, 137, 1,171, 1,044, 504, 101 and 16 ms. So the voter carried the reads well, and they slowed for four seconds about when the listener became ready.
   Our guess is that it takes them all at once, with an empty pool and uncompiled code. We did not trace it. It is probably not the size, since a rehearsal with two million keys on a busy machine had the same shape.
-- **Lone callers missed at both rates,** where 50 million keys [held 25,000 in two runs of three](lone-callers.md#result). The lower rate did worse, and came first, 54 s after the start. That suggests a listener that was still warming up, but these steps cannot tell that from an effect of size.
+- **Lone callers missed at both rates,** where 50 million keys [held 25,000 in two runs of three](lone-callers.md#after-the-shortcut). The lower rate did worse, and came first, 54 s after the start. That suggests a listener that was still warming up, but these steps cannot tell that from an effect of size.
 - **We do not know why the step after Ledgerview's build missed.** The billing meter was reading the log back at about that time, and the host was at its busiest.
   The meter warned twice that its first period is incomplete. That is [as documented](../docs/guides/ledgerview.md#incomplete-periods), since the voter kept only 1 GiB of log.
 - Merges wrote 498 bytes for a write in the ten minutes, on 0.11 of a core, and 626 in the step after the build. **Do not plan with these.** Ten minutes write one row for every 80 keys, so the upper levels were still filling. An aged store also has more levels to search.

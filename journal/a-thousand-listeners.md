@@ -2,7 +2,7 @@
 
 ## The questions
 
-[The last large run](thousand-nodes.md) had 464 listeners, and the brief's test size is 1,000. One machine cannot answer these, since following 20,000 writes/s takes each listener over a tenth of a core, and its store takes 3 GB:
+[The last large run](thousand-nodes.md) had 464 listeners, and the target is 1,000. One machine cannot answer these, since following 20,000 writes/s takes each listener over a tenth of a core, and its store takes 3 GB:
 
 1. Do the leader's bytes, its CPU and the write p99 stay within 1.5 times those with about twenty listeners?
 2. How long do nearly 1,000 empty listeners take to fill, all at once? The floor is 400 s.
@@ -122,7 +122,7 @@ The generators checked 227 million answers in all, and none was wrong. Ledgervie
 
 ## What to fix next
 
-This was our first reading. **[A closer study of the logs](starved-listeners.md) corrected two causes above:** the serving listeners fell behind mostly because the crowd's traffic filled their machines' tunnels, and few moves were from a slow parent. It also has the fixes so far.
+This was our first reading. **[A closer study of the logs](starved-listeners.md) corrected two causes above:** the serving listeners fell behind mostly because the crowd's traffic filled their machines' tunnels, and few moves were from a slow parent. It has the first fixes, and [a later one](mass-fill.md) has the rest. The log's retention played no part.
 
 1. A listener that serves must never fall behind for the sake of a copy.
 2. A copy must keep its checkpoint for as long as any node holds it, and must not move because all are slow.

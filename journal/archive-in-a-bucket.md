@@ -66,3 +66,5 @@ Changes go directly to the bucket, so an archiver on an empty disk loses only an
 
 - **Outages.** A running archiver waits, but a starting one exits, and readers fail. It also exits if a request is refused.
 - **A second archiver** on a prefix exits if it sees the first write within 5 s. Otherwise it takes over, and the first exits harmlessly.
+
+- **To move a folder there,** stop the archiver, run `aws s3 sync FOLDER s3://vault/meta`, and `--verify` the bucket. Once written there, an archive can be read only from a bucket.

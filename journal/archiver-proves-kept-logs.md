@@ -34,3 +34,5 @@ Nodes of 0.5.0 do not mark their kept pages, so the rule holds once the nodes ar
 ## Tests
 
 `GapFillerTest.aKeptLogIsTakenJustIfItsHashesLeadToWhatIsProved` offers random stretches, half of them a clone's, and wants exactly the provable ones. It and `anArchiverThatIsBehindLeavesAClonesKeptLogAndTakesTheLogAfterIt` fail without the check.
+
+`testing/cases/archiver-and-a-clones-kept-log` makes a clone of real programs, by starting one image of a voter twice with the same random start id. The archiver of 0.5.0 exports the clone's keys there, and this one reports a gap.

@@ -101,3 +101,7 @@ These listeners were behind while they warmed up, which rehearses the code of a 
 - Leaving the sockets unwatched while reads wait for a check would halve the wake-ups. Reads would then miss checks, and it saves nothing on a loop that is too busy to sleep.
 - A batch's first read is also parsed by protobuf, so that handlers have a `Request`. That is 1% of the mix, and 3% with one read in a packet.
 - Continuation tokens still allocate, and are a third of what the loops allocate.
+
+## Details that the manual leaves out
+
+One `Call` can represent a batch of reads. Its request then shows only the first read, so a handler that decides by bucket or key must look at `Call.batch`.

@@ -113,7 +113,7 @@ bucket count | BucketRecord... | format level or 0 | (true | StoredRow)... | fal
 object count | digest | whether the digest was compared with the log's
 ```
 
-This is version 3, and earlier versions can still be restored. `restore` refuses a level above its own. A `StoredRow` is [a row of another kind](../docs/internals/architecture.md#kinds-of-row), such as a blob's count, and an archive holds its changes in `ChangeEntry.other_rows`.
+This is version 3, and earlier versions can still be restored. `restore` refuses a level above its own. A `StoredRow` is [a row of another kind](restructuring.md#kinds-of-row), such as a blob's count, and an archive holds its changes in `ChangeEntry.other_rows`.
 
 An unfinished backup, export or base keeps its scan in the folder `FILE.scan`, which `storage/archive/src/main/proto/spool.proto` describes (version 1).
 If that folder is damaged or has another version, it is emptied, and the scan starts again.
@@ -183,3 +183,46 @@ Nodes send each other a new field at any level if 0.5.0 can safely ignore it, an
 | A snapshot's token | By its first word |
 | `node.json`, and an import's position file | By the field `version` |
 | An [export](../docs/guides/import.md#export) | By its first line, in which `historyId`, the log's `hash` (at `hashIndex`, if given) and `deletesKnownThrough` are optional. The version is 1, or 2 if the file has attributes, parts or other data of level 3, or 3 if it has a versioned bucket. |
+
+| Path in the data folder | Contents |
+|---|---|
+| `quarry-meta.unfinished` | Left by an interrupted `restore`, `load` or `--create`, which may be repeated |
+| `quarry-meta.home`, `quarry-meta.contacts`, `quarry-meta.committed` | Where a voter last ran, the nodes last known, and an applied entry for `backup --data-dir` |
+| `quarry-meta.probe`, `quarry-meta.ballast` | A test of a failing disk, which you may delete, and 32 MiB that the node gives up when the disk is full |
+
+### Backups and archives
+
+A backup is a sequence of standard LZ4 frames with checksums. This release writes version 3, and restores every earlier one. `restore` refuses a format level above its own.
+An unfinished backup, export or base keeps its scan in the folder `FILE.scan`, and starts again if that is damaged.
+
+An archive has a `manifest`, a backup for each base as `bases/INDEX.backup`, and the entries after an index as `changes/INDEX.changes`. Its version is 3.
+In a bucket, a base is `bases/NAME.backup`, and each block of changes is an object under `changes/NAME/`.
+
+### Ledgerview's database
+
+The version is in the table `ledgerview_meta`. It is 6. A mirror raises an older database when it opens it, and earlier releases then refuse it. No amount changes.
+
+### Credentials
+
+Certificates and keys are PEM files. Keys are P-256, although an authority may use RSA. The subject is `CN=name, UID=key id, OU=role, O=cluster`, where a tenant has the role `limited-read` or `limited-write`, and its bucket patterns in `L`.
+`revoked.txt` and `adopted-keys.secret` have their version in the first line, and name their cluster, so that others refuse them. Adopted keys of version 1 must be adopted again.
+
+### The native protocol
+
+In place of a TLS handshake, a client may send the five bytes `QREV?`. The node answers `Q` and the number of ids in its `revoked.txt`, in four bytes, big-endian, and hangs up.
+
+The release archive's `proto/` folder has the clients' schema. `Hello` and `Welcome` name the release and its newest format level. A caller names the newest form of listing that it can read in `Request.page_form`.
+
+### Tokens and other files
+
+Cursors' tokens begin with `v1:`, `v2:` (with a history id and a hash) or `v3:` (with an era, a stretch of the log with one term and one set of voters). A listing's continuation token is URL-safe Base64 whose first byte is 1, by which `haproxy.cfg` routes it.
+`node.json` has the field `version`. An [export](../docs/guides/import.md#export) has it in its first line: 1, or 2 with data of level 3, or 3 with a versioned bucket. That line may lack `historyId`, `hash`, `hashIndex` and `deletesKnownThrough`.
+
+Four files are kept outside the data folder:
+
+| File | Contents |
+|---|---|
+| `/dev/shm/quarry-meta-USER/CLUSTER.NODE.mark` | [The start mark](../docs/concepts/voters.md#verified-voters), which must not survive a reboot or be copied |
+| `CLUSTER.NODE.clock`, beside the start mark | The time from which the next process measures its outage |
+| `CLUSTER.NODE.watermark`, beside `node.json` | [The watermark](../docs/concepts/voters.md#old-copies-of-a-folder). Never restore an old copy over it. |
+| `CLUSTER.founded`, in the admin's credential folder and `~/.local/state/quarry-meta` | That `bootstrap` has run, or that a command found the cluster serving |

@@ -135,3 +135,16 @@ The code `WRONG_CLUSTER` has three causes:
 - Another cluster, or a history that the seeds do not name, answers at every seed and every known voter. If it answers at only some of them, calls that fail get `UNAVAILABLE`.
 
 Use [seeds that name the history](../docs/concepts/histories.md#naming-a-history). With bare seeds, a new client first connects to all of them, and gives `INVALID_ARGUMENT` if they belong to two clusters or histories.
+
+### Check once, then read in one round trip
+
+A default read takes a second round trip, in which the listener checks with the voters. The proxy and the connector check on every call, but a Java job whose input is already complete needs to check only once:
+
+```java
+client.readIndex();   // The check. The session has now seen every acknowledged write.
+String token = client.cursor().token();
+// In each executor:
+Session task = client.resume(Cursor.parse(token)).withMaxStaleness(Duration.ofSeconds(2));
+```
+
+The task sees everything written before the check, and its own writes, but may miss what others wrote in the last 2 s. The job's writes through S3 count as others', so call `readIndex()` again after them.

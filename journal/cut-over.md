@@ -79,3 +79,6 @@ If you must begin the migration again, first empty the bucket with `rm -r`. The 
 | Changed | The record agreed at some moment since the inventory began, or the key is not listed and was written since then. | 0 |
 | Different | No later write explains the mismatch. The first 100 such keys of each bucket are printed, and a marked bucket loses its mark. | 4 |
 | Undecided | A later write may explain the mismatch, but the log is too short, lacks the body, or has times that are in doubt. Or the key's row has no time, or several files list it. Compare a newer, whole inventory. | 4 |
+
+A store can instead record each put and delete here as it happens, from before step 1. It must then give each record its location and [headers](../docs/operations/proxy.md#headers-of-objects), since no import changes such a record.
+It must record a delete even if the key has no record yet, and a rename of such a key as a put and a delete.

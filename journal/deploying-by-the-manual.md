@@ -95,3 +95,24 @@ These held for 0.6.0.
 ### Deploying
 
 It starts five more JVMs, so for small machines, train elsewhere and copy `lib/trained` with its modification times.
+
+These options suit a one-core listener with few keys:
+
+```sh
+QUARRY_META_JAVA_OPTS='-Xmx256m -XX:-UseG1GC -XX:+UseSerialGC' quarry-meta listener ... \
+  --memory 64MiB --log-retention 128MiB
+```
+
+To fit 256 MiB, use `-Xmx64m -Xmn8m`, `-XX:-UseTransparentHugePages` and `--memory 16MiB`.
+
+**`--trust-disk` on Kubernetes.** First make sure that no volume was restored from a snapshot. Then give the flag to the running voters' next pods only:
+
+```sh
+args=/spec/template/spec/containers/0/args
+kubectl -n quarry patch statefulset meta-voter --type json -p '[{"op": "add", "path": "'$args'/1", "value": "--trust-disk"}]'
+kubectl -n quarry delete pod meta-voter-{3..5}
+kubectl -n quarry wait --for create pod/meta-voter-{3..5}
+kubectl -n quarry patch statefulset meta-voter --type json -p '[{"op": "remove", "path": "'$args'/1"}]'
+```
+
+Those pods keep the flag, so evict them again once every voter is ready.

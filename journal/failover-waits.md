@@ -61,6 +61,25 @@ Having followers keep the totals current was rejected on paper: it would add abo
 We do not know why they lost on four cores. Our mistake was to trust a profile's savings before timing the wait itself.
 The compilers took more than all of these jobs together, so the request loop's side of a write should be rehearsed next. A bucket's first write also reads five rows, in two rounds.
 
+## It is no regression
+
+On [busy hosts](twenty-listeners-in-three-zones.md#the-leader-and-its-zone), writes waited up to 2.6 s for a first-time leader, where 0.4.0 had taken 0.73. `testing/bench/failover.py` ran 0.5.0 and the build before 0.6.0 alternately, three times each, on an idle machine.
+Each had its own client and trained caches, with TLS, five voters of four cores, 3 million keys, 40,000 reads/s and 20,000 writes/s. Every successor led for the first time, and no write failed. Times are in ms.
+
+| | 0.5.0 | Now |
+|---|---|---|
+| The slowest write after a pause | 819, 811, 844, 672, 705, 635 | 831, 795, 741, 680, 721, 684 |
+| After a kill | 354, 332, 350 | 352, 420, 319 |
+| The slowest read after a pause; after a kill | 324 to 348; 97, 79, 56 | 326 to 362; 230, 79, 58 |
+| The successor's optimizing compiler, in the 1.3 s after a pause | 1,310 to 1,538 | 1,009 to 1,255 |
+
+So the builds are alike, and **both miss the floor of 0.6 s after a pause.** We did not run 0.4.0.
+
+In those 1.3 s, the successor also spent 360 to 590 ms searching for uncounted buckets, 340 to 580 reading old records, 340 to 470 deciding, and about 300 each on its request loops and its core thread.
+That is about three cores for the second in which it leads, so a host that keeps two fifths of them probably explains the 2.6 s. The search and the compiler already have a low priority, which a host does not see.
+
+We changed nothing. Starting the search some seconds later is the obvious next try. But the patches above also saved processor time and lost, and we had no idle machine left to time it on.
+
 ## What remains
 
 **A pause still misses the floor.** The election takes 0.33 s, and a first-time leader 0.3 s for the backlog. We did not shorten [the election's timeout](failover.md), and did not run a cut or separate machines.

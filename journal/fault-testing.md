@@ -395,7 +395,7 @@ The runs had three voters, and four cores of a machine whose load average was 55
 
 ## Retries, HTTP/2, complete marks, key ranges and Hadoop
 
-Only their authors had tried these under faults. A model-run tester read the code behind each promise and added them to the rig. No lost data or wrong answer was found.
+Only their authors had tried these under faults. A model-run review read the code behind each promise and added them to the rig. No lost data or wrong answer was found.
 
 - **Retries.** Each write with an id goes through two nodes at once, and old writes are sent again later. Half of the S3 conditions are lists, which take several rounds.
 - **HTTP/2.** The JDK's client reaches it without TLS only by an upgrade, so the rig has a small one on Netty. Every node must list over both versions at the end, since silence passes for a refusal.

@@ -166,13 +166,13 @@ The other suspects were wrong:
 
 **How much of this is the scale model's is open.** Dividing makes a store [sync more often](merging-less.md#falling-behind), but here the merging threads were mostly running, and 1,300 bytes a write is what we expect at two billion keys.
 The undivided store is no fair test, since it hardly merged. So we left the divisor in the row: without it the row would hide a limit that a large listener may well have.
-[A patch](writes-row-counts-reads.patch) makes the row report who answered the reads. With it, the whole row at 0.12 times its rates showed 3,631 reads/s at the voters, and none at the listener. We did not trace why the voters were so busy, or how many writes they take with no reads.
+The row now reports who answered the reads. The whole row at 0.12 times its rates showed 3,631 reads/s at the voters, and none at the listener. We did not trace why the voters were so busy, or how many writes they take with no reads.
 
 The script also waits for ever if its listener keeps no ranges. That happened once, when we restarted a small store that had grown.
 
 ## To try next
 
-1. Merge several key ranges at once, and let `apply` go on meanwhile. First time one listener with real buffers and a deep store, under `iceberg`'s writes.
+1. [Several key ranges now merge at once](merging-on-several-cores.md), and the row was run again. It remains to time one listener with real buffers and a deep store, under `iceberg`'s writes.
 2. Keep a waiting write as its bytes, and parse it only when its turn comes. The backlog would then cost the collector nothing, at any limit.
 3. Let followers look up old records for the leader. Their cores and disks are idle, and it is the only way that we see to 200,000 a second on four cores.
 4. A voter that answers 16 lists in a minute starts counting rows for `DeletedRanges`. That took 33 to 42% of a core in one run of 0.5.0, at the normal priority, just when the voters had none to spare.

@@ -20,7 +20,7 @@ Run 6 is of `2df91815`, and the others are of `2df9d137`.
 | 7 | One writer, one voter and two listeners, with 93,000 keys of up to 1 KiB and 6,000 buckets | 3,762 comparisons | Three kills of listeners, one of which had a heap of 64 MiB | Held |
 
 Run 7 was aimed at the listeners' thinned roots and bounded totals. We did not confirm that it reached either, and planted no lie in it.
-Most faults ran once or twice on saturated cores, so a rare race would have been missed. No run sustained the brief's 20,000 writes a second, or reached routing by key range.
+Most faults ran once or twice on saturated cores, so a rare race would have been missed. No run sustained the required 20,000 writes a second, or reached routing by key range.
 
 ## The checker
 
@@ -37,7 +37,7 @@ Most faults ran once or twice on saturated cores, so a rare race would have been
 
 | Group | Checked by the record | Checked another way | Not checked |
 |---|---|---|---|
-| The brief | B1–7, B9 | | B8, B10 |
+| The requirements | B1–7, B9 | | B8, B10 |
 | Guarantees | P1–7 | P7, by the case | P8–9 |
 | Writes | W2–9, W11, W14–18 | | W1, W10, W12–13, W19 |
 | Reads | R1–2, R4–6, R8–9 | R4–6, by run 7 | R3, R7, R10–17 |

@@ -63,3 +63,13 @@ These held for 0.6.0.
 ### JSON API: connections
 
 It then discards what you send for up to 30 s, so that you can still read the responses. If the connection breaks before you have read that 503, each unanswered write may have happened.
+
+### Pipelined writes
+
+To give up on pipelined writes, close the connection and wait 10 s, plus any time that a body needs to cross the network.
+Once a request has waited 4 s behind others, the next write gets 503, and the node closes the connection without carrying out the rest. So pipeline no more than the node answers in about a second.
+
+### Putting a record back
+
+A put replaces the whole record. One that has no `attributes` field gets `InvalidArgument` if it puts back an object that has some. That is, it repeats the object's size and etag, and also keeps its location or its time, or has `ifVersion` or `ifMatch`.
+The same holds for a batch that deletes such an object, and puts its size, etag and location at another key. Give the attributes, or `""` to remove them. A write with `objectModel` is not checked.

@@ -31,6 +31,7 @@ Clients that share a loop can share a wake-up, so a lone client may show more. T
 ## What it costs
 
 - An idle client asks one seed for revocations every ten seconds, where it asked each within thirty.
+  A client that has made no call asks nobody. We overlooked that a node's own client surveys for the whole node, so a listener that forwarded no write [stayed with a revoked voter](outside-cases-on-0.6.0.md#a-bug-that-came-back). That client has a timer again.
 - On a shared loop, a future with callbacks is completed by another thread, which costs a hand-over.
 
 ## A callback that blocks

@@ -104,3 +104,8 @@ A key's rows in one command are applied oldest first, by the rules above and the
 - Of two classes with the same time, the later inventory's wins, or else that of the file that was named last.
 - Files with the same time may have been written in either order. So if one ends on an older row with no `placedMs`, and its time is after the newest row, the key is unsettled. Name files oldest first, and give the earliest start as `--as-of`.
 - A command takes only one export of each cluster, because an index does not order two exports if the voters went back to old disks.
+
+- A row with the record's size and etag is the same object, and the record keeps any fields that the row lacks, unless the row is an export's.
+- Such a row changes the location, parts or attributes only if it is newer, and an import wrote the record during the present migration.
+- A delete marker leaves a tombstone. A key that is merely absent from a newer file leaves no trace, so of several full inventories, import only the latest.
+- A key's rows in one command apply oldest first. Name files oldest first, give the earliest start as `--as-of`, and name only one export of each cluster.

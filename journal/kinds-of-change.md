@@ -20,3 +20,8 @@ A node of 0.5.0 is not sent the list, so the Java client checks each page as wel
 `RowChanges`, `BilledKinds` and `Copier` switch over every kind, and stop compiling when one is added. `SourceReader` must then name it.
 
 The check adds a pass over each entry's effects for each reader. It was not timed.
+
+## Details that the manual leaves out
+
+A native page lists the entries that changed nothing in `time_entries`, with only their index, time and hash, except for a filter or a tenant's credential.
+With a credential for all buckets, `fullEntriesAfter` returns those entries, the object count and digest after each entry, changes to `settings`, and each new bucket's `created_ms`.

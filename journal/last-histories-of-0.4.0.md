@@ -12,7 +12,7 @@ We considered extending the outside rig for 0.2.0, but it knows nothing of forma
 Each key there has one writer, so the acknowledgements alone give its value at every index, and the change stream is one more thing to check.
 Its five voters and four listeners use TLS, each in a network namespace, and its Java calls have the default timeout.
 
-| Promise of the brief or the manual | Fault rig | Second recorder |
+| Promise of the requirements or the manual | Fault rig | Second recorder |
 |---|---|---|
 | P1: an acknowledged write survives a minority, and listeners block no write | Yes | Yes, also with every listener dead or cut off |
 | P2: a default read reflects every earlier write | Java, JSON, S3 | Those and the proxy |

@@ -67,3 +67,22 @@ PostgreSQL releases a paused mirror's locks after 5 s. With SQLite, the standby 
 ### Ledgerview and billing: damaged rows
 
 A mirror verifies checksums at its start, after anything else has rewritten a view, and every 10 s. For large tables that stretches to an hour for totals, and a day for the rest. It rebuilds a damaged view, and makes a damaged period incomplete until the archive restores it.
+
+### Scans that outlast the log
+
+If reading a snapshot takes longer than the nodes keep their logs, follow the changes meanwhile. Or use no snapshot, as Ledgerview does: a native `Scan` without a pin is exact at its reply's index.
+Start with `ListBuckets`, whose index is the first N, and apply every later change to a bucket. With P as the scan's position, repeat until `next` is empty, and commit after any step:
+
+1. Scan from P with `min_index` N. The reply names an index M.
+2. Apply the entries after N and up to M, but only to keys before P (`ScanPosition.of`).
+3. Add the page. Set P to its `next`, and N to M.
+
+With `usage_only`, a scan returns just buckets, keys, sizes and classes, which `UsageReader` unpacks.
+
+It also repairs corrupt pages, whose periods are incomplete or missing until `repair` or a restore. For that, its PostgreSQL role must own the tables, and SQLite needs room for three copies of the file. The old data is kept as `corrupt_TABLE_TIME`, which `pg_dump` must exclude, or as `views.db-corrupt-*`.
+
+A mirror leaves a view alone if it has an earlier definition, or if another mirror maintains the view. `ledgerview rebuild VIEW` with the wanted options overrides that.
+
+To remove a view, stop its mirror, drop its SQL view and `ledgerview_rows_NAME`, and delete its rows from `ledgerview_generations` and `ledgerview_definitions`.
+
+To prune old periods, delete their numbers from `ledgerview_period_rows`, `ledgerview_period_owners` and `ledgerview_periods`. Always keep the newest.

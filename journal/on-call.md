@@ -74,3 +74,14 @@ Run `quarry-meta reset-time`, which needs a majority of the clocks to agree. It 
 ### Runbook: most of the voters are lost
 
 Within the [history](../docs/concepts/histories.md) that you want, choose the highest **term**, and then the highest **index**, since a longer log of a lower term holds discarded entries. On a tie, choose a listener, whose entries are all committed.
+
+When you undo a mass delete:
+
+| If | Then |
+|---|---|
+| The deletes are from two buckets of one name. | The export refuses, and says how to choose one. |
+| The objects no longer fit the quota. | Raise it, and import again. |
+| The log's time was stuck. | Replace `--time` with `--index`, and give an `--until` after the reset. |
+| The archive has a later gap. | The export refuses. Wait for the base after the gap, make sure that none of these keys or their locations was written during it, and add `--across-gaps`. |
+| The export is from before the migration. | The import stores nothing. Repeat from step 3. For an archive that a node of 0.5.0 fed, see [the changelog](../CHANGELOG.md#changes-that-need-a-step-in-060). |
+| The bucket was removed, and its name has been used again. | The objects enter the new bucket only if it has the same owner, quotas, settings and `countBlobs`. If it is meant to take them, set those with `update-bucket`. |

@@ -85,7 +85,7 @@ It was one run of three rounds, with about 2 s measured for each release in each
 | The listener, a HEAD | 66, 73, 75 | 75, 64, 64 | 0.89 | |
 | The listener, a list of 20 | 231, 222, 183 | 146, 146, 141 | 0.66 | |
 
-The listener's figures include its other changes since 0.5.0, and fall as the rate rises. A list cost 0.5.0's proxy twice what the prototypes' study found, and we do not know why.
+The listener's figures include its other changes since 0.5.0, and fall as the rate rises. A list cost 0.5.0's proxy twice what we had measured beside the prototypes, and we do not know why.
 On a machine at a load of 140 the proxy's ratios were 0.49 and 0.65. A warm-up there met a 503 from HAProxy itself, behind one of the two releases, which we did not trace.
 
 We expected about 0.46 for a HEAD, and blamed the rules. The next section has the real causes. The cost of a forwarded read was not measured.

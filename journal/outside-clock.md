@@ -80,3 +80,5 @@ When `reset-time` goes back into closed periods, their time is measured again, i
 ### Ledgerview and billing: after a restore
 
 `adopt` refuses, and says what to do, if the new cluster's time is behind what was billed, or if the old cluster had not confirmed a step of its clocks.
+
+When `reset-time` goes back into closed periods, their time is measured again, into `repeated_usage_periods`, which `bill` prefers. The rows of both views with `complete` 1 hold no time twice.

@@ -40,3 +40,6 @@ These held for 0.6.0.
 
 The proof adds a record, and then removes it. Quarry's HEAD, GET and listing must follow at once. An object that Quarry itself stores must also get a record, and go when that is removed.
 The proof writes only empty objects, under the reserved key `.quarry-meta-proof`, so it needs room for one object in the quota. The next run removes what a killed one left.
+
+Trino's listings ask for `RestoreStatus`. Listeners answer those that fit one page, if its `GLACIER`, `DEEP_ARCHIVE` and `INTELLIGENT_TIERING` objects have whole headers.
+They answer all of them if the bucket's setting `s3-restores` is `recorded`. That says that Quarry restores nothing, or that every restore is in its object's record as `:x-amz-restore`.

@@ -139,7 +139,7 @@ If `decide` asks for an undeclared row, or a range of up to 10,000 rows, the pip
 [A node's catch-up](../docs/internals/listeners.md#catch-up) starts at `CatchUp.poll`. `SourcePicker` chooses the source, `Download` fetches the files, `Staging` verifies them, and `Installer` switches stores by replacing one pointer file.
 
 Ledgerview, backups, exports and the archive's bases share the package `follow`. `LogFollower` delivers the log's entries in order, with no gap or repeat, from whichever nodes are up.
-`Copier` copies every object while writes continue, [without a pin](../docs/guides/change-stream.md#scans-that-outlast-the-log). Only an archive's first base, and the first after a gap, use a pin. `Archiver` has its own log reader.
+`Copier` copies every object while writes continue, [without a pin](ledgerview-guards.md#scans-that-outlast-the-log). Only an archive's first base, and the first after a gap, use a pin. `Archiver` has its own log reader.
 
 ### Architecture: the two stores
 
@@ -183,6 +183,18 @@ Other modules derive their limits from `Limits`, and `Sizing` derives a node's b
 Slow work has its own threads: `handshake` for TLS, `encode` and `read-for-write` on the leader, `log-writer`, `apply`, `merge` and the readers that may wait for the disk. A listener applies small entries on `core`.
 
 ### Architecture: how a request arrives
+
+### Adding a kind of write
+
+Add the write's message to `client.proto` and its validation to `WriteRules`. Implement `WriteOp` in `namespace.write.op`, change objects only through `ObjectRow`, which keeps their [versions](../docs/concepts/versions.md), and name the class in `WriteOps`.
+The pipeline handles ordering, retries, deadlines, revocations and size limits.
+
+`decide` may be called again, so it must change nothing but its transaction.
+
+### Kinds of row
+
+`RowKind` lists every kind of row, with its scope: voters only, data, or every replica. Conversion, the audit, backups and the archive look only at the scope.
+So a new kind needs only a line there, a class that lays out its keys and values, and a write that is gated by a `Feature`.
 
 ## A read
 

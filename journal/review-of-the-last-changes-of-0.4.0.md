@@ -1,6 +1,6 @@
 # A review of the last changes of 0.4.0
 
-This review is model-written, by a tester who wrote none of the changes. It looked for lost data, wrong answers and leaks between tenants.
+This review is model-labelled. Its writer wrote none of the changes. It looked for lost data, wrong answers and leaks between tenants.
 The runs used `04fb7283`, as three voters and a listener with credentials, on four cores. The scripts are not kept.
 
 ## Found

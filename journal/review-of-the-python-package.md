@@ -54,11 +54,10 @@ Recursive `mv`, pyarrow with both a URL and a file system, and `simplecache::` w
 
 ## Left as it is
 
-- A pin belongs to whoever knows its id, which is 64 random bits. Another tenant who is told it can close it, but reads only its own buckets through it.
-- A pin outlives its bucket. If the name is created and marked again, the pin shows the old bucket to any key that may read that name.
+- A pin belonged to whoever knew its id, and outlived its bucket. [Both were fixed later](last-fixes-of-the-s3-path.md#pins).
 - A bucket that does not exist gives the client `BucketNotComplete`.
 
 ## Tests and fixes that were read
 
-The proxy's fixes for restores, hidden tokens and the port 443 showed no fault. One cost is that any GET with an escaped letter or hyphen in a parameter's name now gets 400, even for an object.
+The proxy's fixes for restores, hidden tokens and the port 443 showed no fault. One cost is that any GET with an escaped letter or hyphen in a parameter's name got 400, even for an object. [That was narrowed](last-fixes-of-the-s3-path.md#the-proxy-beside-050).
 No changed test of the gateway, the proxy or the store's contract is weaker. Two tests of the null version now run against a node below level 4, with the same assertions, and `S3VersionsTest` has level 4.

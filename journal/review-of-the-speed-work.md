@@ -1,6 +1,6 @@
 # A review of the speed work
 
-This review is model-written, by a tester who wrote none of the changes from `d2d0a343` on. It looked for lost data, wrong or stale answers, leaks between tenants, crashes and hangs.
+This review is model-labelled. Its writer wrote none of the changes from `d2d0a343` on. It looked for lost data, wrong or stale answers, leaks between tenants, crashes and hangs.
 
 ## Found
 

@@ -93,3 +93,34 @@ Without URL encoding they are written as character references, as in S3, and a s
 
 Of 247 tests of listings, buckets, reads, deletes and conditions in ceph/s3-tests, 146 pass and 84 use a feature that [gives 501](../docs/reference/s3.md#headers-and-parameters).
 [The journal](s3-requests.md#cephs3-tests) accounts for the rest, and for the tests of copies. Of 40 tests of versions, [21 pass on a node and 25 in the example store](versions-in-the-tools.md#cephs3-tests).
+
+| Tool | Settings |
+|---|---|
+| Java SDK | `endpointOverride(uri)`, `forcePathStyle(true)` |
+| boto3 | `boto3.client("s3", endpoint_url=endpoint)` |
+| pyarrow | `S3FileSystem(endpoint_override=endpoint, region="us-east-1")` |
+| DuckDB | `CREATE SECRET (TYPE s3, ENDPOINT '127.0.0.1:7102', URL_STYLE 'path', USE_SSL false, REGION 'us-east-1', KEY_ID '...', SECRET '...')` |
+| Hadoop S3A | `fs.s3a.endpoint`, `fs.s3a.endpoint.region`, `fs.s3a.path.style.access=true`, `fs.s3a.access.key`, `fs.s3a.secret.key` |
+
+| Part of the request | How it is handled |
+|---|---|
+| Settings that ask for the default behaviour, such as `x-amz-acl: private` and `x-amz-request-payer` | They are accepted. But a copy keeps its source's `attributes`, which may hold an ACL or tags. If there are any, `x-amz-acl` or `x-amz-tagging-directive: REPLACE` gives 400. |
+| `x-amz-expected-bucket-owner` | To S3 callers every bucket's owner is `quarry-meta`, whoever [is billed](../docs/guides/buckets.md). Any other value gives 403. |
+| Etags in conditions | Lists, `*` and weak etags are compared as in HTTP. |
+| `If-Match` on a write | A missing key gives 404. |
+| A malformed date or range, or several ranges | As in HTTP and S3, the read is answered as if the header were absent. |
+| The body | It may be plain or `aws-chunked`, and signed or unsigned. A body on an operation that takes none gives 400. |
+| Checksums | `Content-MD5`, CRC32, CRC32C, CRC64NVME, SHA-1, SHA-256 and SHA-512 are verified, in a header or a trailer, but are not stored. A checksum that is announced but not sent gives 400. |
+| `Content-Type` | It is stored. An object without a content type is served as `application/octet-stream`. |
+| `x-quarry-which-cluster` | A HeadBucket with it is always refused, and the refusal has the cluster's id in `x-quarry-cluster`. |
+
+RFC 2047 words (`=?UTF-8?B?...?=`) in a metadata value are decoded when the value is stored, and a value outside printable ASCII is returned as such a word.
+Names that are not valid header names are left out of replies, and are counted in `x-amz-missing-meta`.
+
+[Versions](../docs/concepts/versions.md) follow S3's rules. Some replies say less than S3's:
+
+- A HEAD of a key that a delete marker hides gives 404 without `x-amz-delete-marker`. A GET has the header.
+- A read of the `null` version has `x-amz-version-id`, and a copy has `x-amz-copy-source-version-id`, only if the request named the version.
+- DeleteObjects does not say that a version which it removed was a marker.
+
+A host that ends in two of the names is refused, unless a wildcard shows where the bucket ends.

@@ -184,6 +184,21 @@ None comes from the change to handovers in `5c6ded17`. With that change undone, 
 
 Seeds 7,080,000 to 7,099,999, the rest of the sweep from 7,000,000, all passed.
 
+## The sweeps of 0.6.0
+
+Every fifth block of 5,000 ran with `--voters`. No safety check failed.
+
+| Commit | Seeds | Made no progress |
+|---|---|---|
+| `de0e79644` | 2,000,000 to 2,049,999 | 2018646 and 2029814 |
+| The release's Java, as at `ddf5c570a` | 3,000,000 to 3,099,999 | 3024380, 3025274 and 3074960 |
+
+Four have two known causes, which are open. The trace of 3024380 shows [one disk that syncs in 951 ms after every voter lost power](bugs/slow-disk-prolongs-a-roll-call.md), and that voter copying a checkpoint.
+Those of 2018646, 2029814 and 3025274 show [most voters on wrong folders just as the first leader is elected](bugs/wrong-folders-stop-a-new-cluster.md), and end with that bug's message. We did not replay them with the rule switched off.
+
+In 3074960, with `--voters`, one listener did not serve within the checker's 30 s. At second 20 the voters had no leader, and two of them were copying a checkpoint at about 2.3 kB/s. No voter fed the listener until about second 30.
+By then it was behind the log again, and its new copy was 87% done and still moving at the deadline. So slow copies seem to have added up. We did not replay it with a later deadline, nor find why they were so slow.
+
 ## Details that the manual leaves out
 
 These held for 0.6.0.

@@ -55,4 +55,4 @@ So the departures help, and the rule stays. No listener lost its checkpoint in t
 
 ## What remains
 
-Lost checkpoints are the cost, and they are not fixed: a member still gives up its own when the one ahead does. The model loses them mostly when a chain's head is slow. Sparing busy listeners should leave a crowd with the followers' two checkpoints, where each serving listener made its own.
+Lost checkpoints were the cost, and [were fixed later](mass-fill.md): a member gave up its own when the one ahead did. The model loses them mostly when a chain's head is slow. Sparing busy listeners should leave a crowd with the followers' two checkpoints, where each serving listener made its own.

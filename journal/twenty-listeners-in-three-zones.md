@@ -33,7 +33,7 @@ The build was `bb6f3254f` with [the closing of unused links](a-thousand-listener
 Five voters had eight cores, twenty listeners two, and eight generators six or eight. The nodes named three zones, and the clients none. The small clients ran on 14 more machines of eight cores. It took 66 core-hours.
 
 **The hosts kept 9 to 40% of the voters' time.** The bare program's p99 was 22 to 40 ms, against 14 to 17 last time. One generator's machine was starved: its bare p50 was 14 to 42 ms, where the others had about 5.
-Figures leave that generator out unless they say otherwise. Each is from one run, and we did not run 0.5.0 beside it, so **we cannot say whether the slower failovers are the build's or the hosts'.**
+Figures leave that generator out unless they say otherwise. Each is from one run, and we did not run 0.5.0 beside it, so **we cannot say whether the slower failovers are the build's or the hosts'.** On an idle machine, [0.5.0 was later no quicker](failover-waits.md#it-is-no-regression).
 
 None of 232 million answers was wrong, and Ledgerview's totals were exact after each of the five runs. `ledgerview verify` compared 53.5 million objects at the end, and no row differed.
 

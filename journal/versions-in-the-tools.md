@@ -85,3 +85,8 @@ These held for 0.6.0.
 - A key is unsettled if its rows fit nowhere among its stored versions, give one of them another location or class, or would hide a client's write. So is one that a client has deleted from during the migration.
 
 - An export's versions keep their ids. Other rows get new ids in the order of their times, so each needs a time. Of two with the same time, the one that the file has first is the newer.
+
+- An export's versions keep their ids. Other rows get new ids in the order of their times, so each needs a time.
+- A key needs exactly one latest row, so import one inventory at a time. A later one adds what is new.
+- A key is unsettled if its rows contradict its stored versions, or a client's write or delete.
+- Ids above the cluster's own need a credential for every bucket.

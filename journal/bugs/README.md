@@ -142,6 +142,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| narrowed | [A glob of s3fs hides a failed listing](glob-of-s3fs-hides-a-failed-listing.md) |
 | fixed | [A copy claimed its source's lock](copy-claims-its-sources-lock.md) |
 | fixed | [`spare_voters` ignores a cut between followers](spare-voters-ignores-a-cut.md) |
 | fixed | [A supervisor restarted a refused mirror until it billed the old history](supervised-mirror-bills-the-old-history.md) |
@@ -331,7 +332,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An interrupted `credentials renew` is refused when repeated](interrupted-renewal-is-refused.md) |
 | fixed | [A host that is added later shuts HTTPS clients out of a node](later-host-breaks-name-constraints.md) |
 | fixed | [A slow configuration disk fails a sole voter's writes](slow-watermark-fails-a-sole-voters-writes.md) |
-| open | [Budgets of memory miss what requests and data grow into](budgets-miss-what-requests-become.md) |
+| narrowed | [Budgets of memory miss what requests and data grow into](budgets-miss-what-requests-become.md) |
 | fixed | [A client kept the term of a lost branch](client-keeps-a-term-of-a-lost-branch.md) |
 | narrowed | [A client stays with a listener that has failed](client-stays-with-a-failed-listener.md) |
 | fixed | [The connector stalls jobs that S3A could serve](connector-stalls-jobs.md) |
@@ -372,6 +373,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [A killed listener forgot the voters, and stayed unready while its seeds were down or replaced](killed-listener-forgets-voters.md) |
 | fixed | [A busy writer kept failing after a long outage](back-off-probes-with-expiring-writes.md) |
 | narrowed | [A node that missed changes of voters waits until its `node.json` is corrected](node-that-missed-changes-waits.md) |
+| fixed | [A voter of another history hid a listener's own voter of the same id](namesake-hides-a-listeners-voter.md) |
 | narrowed | [After a power cut, sound voters waited for a newcomer that had never voted](newcomer-blocks-power-cut-recovery.md) |
 | narrowed | [One accepted batch stopped billing, the change stream or a small listener](heavy-entry-stops-readers.md) |
 | narrowed | [One lost disk of two during a change of voters stopped the cluster](lost-disk-during-a-change-stops-the-cluster.md) |

@@ -7,7 +7,7 @@
 
 ## How it showed
 
-[The manual](../../docs/reference/json-api.md#putting-a-record-back) says that a put with no `attributes` field is refused if it puts back an object that has some.
+[The manual](../http-front-ends.md#putting-a-record-back) says that a put with no `attributes` field is refused if it puts back an object that has some.
 A JSON batch put an object back in another class, with `ifVersion`, beside a put of a new key with attributes. It got 200, and the first object lost its attributes.
 Without the second put's attributes, the batch got 400.
 

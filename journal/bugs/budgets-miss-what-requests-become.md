@@ -1,7 +1,7 @@
 # Budgets of memory miss what requests and data grow into
 
 - **Kind:** crash or hang
-- **State:** open
+- **State:** narrowed
 - **Found by:** independent model-run testing of stores, listeners and heavy loads
 - **Cases:** stress/bursts-of-puts-kill-the-smallest-listener, store/long-folder-names-exhaust-a-listeners-heap, fleet/children-that-fall-behind-kill-a-small-relay, store/one-packet-of-lists-exhausts-a-listeners-heap, store/lists-waiting-for-the-disk-fill-a-small-heap, stress/pinned-bucket-details-exhaust-a-listeners-heap, stress/one-list-of-buckets-kills-the-smallest-listener, stress/forwarded-previous-records-exhaust-a-listeners-heap, stress/opening-pins-exhausts-a-listeners-heap, archive/export-of-many-policies-exhausts-its-heap
 
@@ -84,13 +84,31 @@ Only the first has a test of its own. `HeavyEntryTest` checks that the held ackn
 **The budgets do not add up at 64 MiB.** The worst sum is about 17 MB of classes and scratch space, two entries of 13, a buffer of 13, and three eighths of the heap for callers. That fits from about 96 MiB.
 The test's class path takes 8 MB more than the release's. Given that much more heap, the listener lived through two runs of 130 s, on a busy machine. No such run was made before the fixes.
 
+## The log comes first
+
+Static budgets cannot add up at 64 MiB without refusing large reads for good, though heavy entries are rare. So the budget now follows the entry (`RoomForEntries`).
+Before a heavy step, callers are cut to the heap less 24 MiB and three times the entry, which leaves 8 MB beside an entry of 10. The step waits up to a second for them to drain, and the cut ends a second after the last such step.
+A large read then waits up to 2 s, and gets `Unavailable`. Stats, short lists and writes' outcomes go on. A heap of 104 MiB is never cut.
+
+We expected that to be enough. Each row adds to the one above, and each failure's heap dump was walked from its roots. The runs were on three busy cores.
+
+| Change | Native flood lived | Flood of three ports lived | What the dump showed |
+|---|---|---|---|
+| None | 1 of 1, at 59 MB after full collections | 0 of 1 | |
+| The cut | 0 of 1 | | Callers held only 4 MB. A pin still had the previous entry's buffer of 8 MB, whose copy had only begun |
+| A heavy step first finishes the copies for pins | 1 of 1 | 0 of 1 | Two entries, just after a checkpoint, and 10 MB of the test's own jars |
+| The release's jars | 3 of 3 | 2 of 3 | Only 43 MB were live. The old generation of 43 MB was full, and eden had no 10 MB in one piece |
+| `-Xmn8m` | 3 of 3 | 6 of 6 | |
+
+**We took that for a fix, and it was not one.** The two floods were changed so that they had to pass, with the release's jars and that flag. In four repeats on a busy machine, the flood of three ports ran the listener out of heap once.
+So `FloodsTest` is back as it was: both floods are expected to fail, under their first, harder conditions.
+Whether the cut is needed once the later changes are made was not tried.
+
 ## What remains
 
 - `load` holds every bucket's settings at once.
-- Reads of several kinds beside the heaviest entries can still add up to more than 64 MiB. `Sizing` counts 48 MiB for applying, yet the budgets for requests and replies take another 24.
-  `FloodsTest` has two such floods, of the native port and of all three, which are expected to fail. It showed only with batches of inline bodies that do not compress.
-  With rows drained, the listener lived through the first and died in the second, once with the cut budget and once without.
-  [Later dumps](#what-later-dumps-held) led to four more fixes, and the test's listener still died in both runs that ended.
+- A listener of 64 MiB can still run out of heap. With the serial collector, `-Xmn8m` makes that rarer. G1, the default, was not tried at that size.
+- The margin is a few megabytes. An event loop keeps up to 3.6 MB of scratch space from its last large pages, which nothing charges.
 - A reader with a filter, or of the cold log, still makes a listener read a heavy entry from the disk.
 - `TimeSearch`, and `LogStart` in the cold log, still read an entry of any size.
 - A waiting read keeps its view's write buffers, which nothing charges.

@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** fixed
-- **Found by:** independent model-run testing of other testers' leads
+- **Found by:** independent model-run testing of earlier leads
 - **Cases:** leads/old-key-writes-after-rotate
 
 ## How it showed

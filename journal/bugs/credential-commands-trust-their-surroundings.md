@@ -2,7 +2,7 @@
 
 - **Kind:** security
 - **State:** fixed
-- **Found by:** independent model-run testing of credentials, and of other testers' leads
+- **Found by:** independent model-run testing of credentials, and of earlier leads
 - **Cases:** security/rotate-hits-another-cluster, security/parallel-revokes-forgotten-by-authority, leads/revoke-stops-cluster-after-name-is-added-again, leads/rotate-reuses-secret-of-refused-rotation
 
 ## How it showed

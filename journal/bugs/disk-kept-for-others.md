@@ -44,4 +44,4 @@ Room comes back with the next merge, so a disk that fills quickly can still refu
 size, so pins and deletes are priced by the mean row. A few large rows among many small ones are underpriced, and a large row that a small one
 overwrites waits for an ordinary merge on a listener. Catching up and converting ask for no room, and only an operator deletes `damaged/`.
 
-No test shows this yet.
+`PinAndScanTest.aLargeRowIsNotPricedAsTheMeanOfSmallOnes` and `aPinIsChargedForAnOldVersionThatIsRemoved` are expected to fail. No test shows the rest.

@@ -26,7 +26,7 @@ Independent model-run testing of that fix found three faults in it:
 - A bucket whose first 1,000 keys had no blob passed for empty. Such keys are now skipped, at the cost of listing them while the folder is unmarked.
 - A collector ended if the folder was absent, which is how the advised layout looks without its volume. It now waits.
 
-A later tester had the volume return while a blob was written on the mount point. The mark was then found, and the put confirmed. A writer now looks for its blob after the mark.
+A later test had the volume return while a blob was written on the mount point. The mark was then found, and the put confirmed. A writer now looks for its blob after the mark.
 
 Keeping the cursor in the folder was rejected: it does nothing for writers, and programs name their own cursor file.
 

@@ -15,7 +15,7 @@ As process 1 of its namespace, `import` with too small a heap exited with 3.
 
 ## Fix
 
-As process 1, the launcher runs the JVM as its child, and passes on the signals that the JVM handles. The first try left out SIGHUP and SIGQUIT, which a tester noticed. Nodes still replace the shell, since their exit codes promise nothing.
+As process 1, the launcher runs the JVM as its child, and passes on the signals that the JVM handles. The first try left out SIGHUP and SIGQUIT, which testing showed. Nodes still replace the shell, since their exit codes promise nothing.
 
 ## Tests
 

@@ -24,8 +24,8 @@ names, which take twenty times their size when parsed. A node called a reply tha
   JSON translates one change at a time (`SplitMessage`), Ledgerview drops the fields that no view sees (`LeanPages`), and an archive's reader
   decodes a heavy page only when it is asked for. All of this holds for entries that are already logged.
 - `ChangeFeed` gives a heavy entry a page of its own, and does not decode one that is too large for the node. Such a reply says so, and the client asks a larger node.
-  At first it weighed the whole entry, so one tenant's batch stopped every tenant on a 64 MiB listener. A later tester found that. Only what a reader may see counts.
-  The same tester ended that listener with entries that fitted its budget for replies, but not six times in its heap. `Sizing.changeEntryBytes` leaves room for applying.
+  At first it weighed the whole entry, so one tenant's batch stopped every tenant on a 64 MiB listener. Later testing found that. Only what a reader may see counts.
+  It also ended that listener with entries that fitted its budget for replies, but not six times in its heap. `Sizing.changeEntryBytes` leaves room for applying.
 - A 64 MiB listener needed more. `Applier` holds one heavy entry at a time, and `RelayAppender` takes no more while one is about to be applied.
   The entry is unpacked and framed for the log outside the heap, hashed in parts, and applied without its old records. The store flushes its
   buffers first, and the collector may take idle ones. With the limit alone, one such batch passed, and ten in a row did not.

@@ -40,7 +40,7 @@ Keeping every id would let a crash loop grow the voter's state and its messages 
 
 Over 16 starts that each vote or hear a leader, both before and after the named one, with none of them verified and with no later naming that counts.
 
-No test shows this yet.
+`FirstElectionTest.soCanOneIfEachOfThoseStartsHeardALeader` has 20 on each side, and is expected to fail. It passes with 5.
 
 ## Tests
 

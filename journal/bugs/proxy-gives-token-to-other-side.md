@@ -26,6 +26,7 @@ The first version looked only at the first byte and the alphabet. Independent mo
 
 The rule also asked for `list-type=2`, spelt plainly, so `list-type=%32` took our token to the store. So did an escaped name, and a repeated token, since HAProxy stops at the first value that it cannot decode.
 Now the token alone decides, and the proxy refuses a query in which it could miss one. Decoding the whole query first was rejected: one bad escape makes `url_dec` give nothing, and a prefix could pass for a token.
+That refusal first took any escaped letter or hyphen in any name, and so refused GETs of objects that 0.5.0 had served. It now spells out both forms of each character of `continuation-token`.
 
 ## Tests
 

@@ -21,7 +21,7 @@ The backend for two passes waits 15 minutes, as the store's does. HAProxy 3.5's 
 
 ## Cost
 
-If an object's headers are not whole, its status is unknown, and the store answers. The first fix got two things wrong, which testers found.
+If an object's headers are not whole, its status is unknown, and the store answers. The first fix got two things wrong, which testing found.
 It took a missing header of an `INTELLIGENT_TIERING` object for no restore, since most such objects are not archived. And a later page, which has a listener's token, got a lasting 503 at an unknown status.
 
 | For that later page | Verdict |

@@ -47,4 +47,4 @@ Each client and node reads two small files a few times a second, and opens at mo
 A process that can reach no valid node and has no current list [cannot know](clients-believe-revoked-node.md). For the same reason, a node that is given only a retired secret accepts its keys after a restore, until the leader logs its own.
 A listener that has copied a revoked voter's history refuses reads once it knows, and its status asks for an empty folder. It does not drop that data itself.
 
-No test shows this yet.
+`TlsAccessTest.norIsARetiredOneThatIsTheOnlySecretOfAnOldFolder` shows the retired secret, and is expected to fail.

@@ -2,7 +2,7 @@
 
 - **Kind:** crash or hang
 - **State:** fixed
-- **Found by:** independent model-run testing of other testers' leads
+- **Found by:** independent model-run testing of earlier leads
 - **Cases:** leads/revoked-archiver-waits-for-ever
 
 ## How it showed

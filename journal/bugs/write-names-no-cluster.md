@@ -2,7 +2,7 @@
 
 - **Kind:** lost data
 - **State:** fixed
-- **Found by:** independent model-run testing of the clients, and of earlier testers' leads
+- **Found by:** independent model-run testing of the clients, and of earlier leads
 - **Cases:** clients/node-forwards-writes-to-another-cluster, clients/dir-option-deletes-from-another-cluster, leads/old-history-listener-takes-writes, clients/running-consumer-never-told-of-restore
 
 ## How it showed

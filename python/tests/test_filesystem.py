@@ -1,4 +1,5 @@
 import asyncio
+import errno
 import logging
 import math
 import pickle
@@ -144,3 +145,56 @@ def test_it_follows_a_new_session(cluster, new_bucket, s3_calls):
     fs.connect(refresh=True)
     s3_calls.clear()
     assert (fs.du(bucket), s3_calls) == (3, [])
+
+
+def fail_below(monkeypatch, start, error):
+    """Makes the store refuse every listing and HEAD of keys that begin so."""
+    async def call(self, method, *args, **kwargs):
+        if kwargs.get("Key", "").startswith(start):
+            raise error
+        return await call_s3(self, method, *args, **kwargs)
+
+    async def iterdir(self, bucket, max_items=None, delimiter="/", prefix="", versions=False):
+        if prefix.startswith(start):
+            raise error
+        async for info in list_s3(self, bucket, max_items, delimiter, prefix, versions):
+            yield info
+
+    call_s3, list_s3 = S3FileSystem._call_s3, S3FileSystem._iterdir
+    monkeypatch.setattr(S3FileSystem, "_call_s3", call)
+    monkeypatch.setattr(S3FileSystem, "_iterdir", iterdir)
+
+
+READS_OF_A_TREE = {
+    "glob": lambda fs, bucket: fs.glob(f"{bucket}/[d]/*/*.csv"),
+    "walk": lambda fs, bucket: list(fs.walk(bucket)),
+    "find": lambda fs, bucket: fs.find(bucket, maxdepth=3),
+    "du": lambda fs, bucket: fs.du(bucket, maxdepth=3),
+    "isfile": lambda fs, bucket: fs.isfile(f"{bucket}/d/e/c.csv"),
+}
+
+
+@pytest.mark.parametrize("start", ["d/", "d/e/"])
+@pytest.mark.parametrize("read", READS_OF_A_TREE)
+def test_an_outage_is_not_an_absence(fs, new_bucket, monkeypatch, read, start):
+    bucket = new_bucket(KEYS, complete=False)
+    fail_below(monkeypatch, start, OSError(errno.EBUSY, "Service Unavailable"))
+    with pytest.raises(OSError, match="Service Unavailable"):
+        READS_OF_A_TREE[read](fs, bucket)
+
+
+@pytest.mark.parametrize("error", [FileNotFoundError, PermissionError])
+@pytest.mark.parametrize("read", READS_OF_A_TREE)
+def test_what_is_gone_or_forbidden_is_left_out_as_in_s3fs(fs, stock, new_bucket, monkeypatch, read, error):
+    bucket = new_bucket(KEYS, complete=False)
+    fail_below(monkeypatch, "d/e/", error())
+    assert READS_OF_A_TREE[read](fs, bucket) == READS_OF_A_TREE[read](stock, bucket)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="journal/bugs/glob-of-s3fs-hides-a-failed-listing.md")
+def test_an_outage_is_not_an_absence_in_stock_s3fs(stock, new_bucket, monkeypatch):
+    bucket = new_bucket(KEYS, complete=False)
+    fail_below(monkeypatch, "d/e/", OSError(errno.EBUSY, "Service Unavailable"))
+    with pytest.raises(OSError):
+        READS_OF_A_TREE["glob"](stock, bucket)

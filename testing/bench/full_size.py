@@ -9,6 +9,7 @@ cores, and the right to make a memory cgroup under the current one, or under PAR
   reads          short for: all own lone peak engines
   lone           the mix, with one read in flight on each of 1,536 connections, and no doubled second
   peak           the most that those connections get
+  long           those connections for ten minutes, at 25,000 reads/s or as in long:RATE[,SECONDS]
   all            the mix from a batching client, over all keys
   own            the same over the listener's own twentieth
   engines        that workload, over all keys
@@ -75,7 +76,7 @@ LADDERS = {
     "fleet": Ladder(6, 400, (400,)),
     "hot": Ladder(6, 400, (400,)),
 }
-WORKLOADS = dict.fromkeys([*LADDERS, "peak", "audit", "fill", "restart", "ledgerview"], "mix") | {
+WORKLOADS = dict.fromkeys([*LADDERS, "peak", "long", "audit", "fill", "restart", "ledgerview"], "mix") | {
     "engines": "engines", "iceberg": "iceberg", "writes": "iceberg"}
 
 
@@ -142,8 +143,8 @@ class Study:
             self.is_warm = False
         self.cluster.serve(**shape)
 
-    def lone_step(self, rate: int) -> Step:
-        return self.step(rate, LONE_SECONDS, "--protocol", "lone", "--connections", CONNECTIONS,
+    def lone_step(self, rate: int, seconds: int = LONE_SECONDS) -> Step:
+        return self.step(rate, seconds, "--protocol", "lone", "--connections", CONNECTIONS,
                          "--threads", LADDERS["lone"].threads, "--steady")
 
     def read_step(self, row: str, rate: int) -> Step:
@@ -188,6 +189,14 @@ class Study:
                   f" {step.result['writesPerSecond']} writes/s w{ms(step.result['writeP99Ms'])})"
                   f" {costs(step)}")
 
+    def long(self, rate: int = 25_000, seconds: int = 600) -> None:
+        self.serve()
+        step = self.lone_step(rate, seconds)
+        result = step.result
+        self.note(f"long {self.scaled(rate)} for {step.used['seconds']:.0f} s: p50 {ms(result['readP50Ms'])}"
+                  f" p99 {describe(step)} p99.9 {ms(result['readP999Ms'])} slowest {ms(result['readMaxMs'])};"
+                  f" write p99 {ms(result['writeP99Ms'])}; {costs(step)}")
+
     def writes(self, rate: int = 100_000) -> None:
         self.serve(for_writes=True)
         step = self.step(50_000, 30, "--ledgerview", self.cluster.database, "--threads", 2, writes=rate)
@@ -197,7 +206,10 @@ class Study:
                   f" write {ms(result['writeP99Ms'])} lag {ms(result['ledgerviewLagP99Ms'])};"
                   f" cores: voters {step.per_second('voters_cpu'):.1f}"
                   f" listener {step.per_second('cpu_seconds_total'):.1f};"
-                  f" {step.used['voters_pages'] / max(1, step.used['writes']):.2f} voter pages a write")
+                  f" {step.used['voters_pages'] / max(1, step.used['writes']):.2f} voter pages a write;"
+                  f" reads/s: voters {step.per_second('voters_reads'):.0f}"
+                  f" listener {step.per_second('reads_total'):.0f},"
+                  f" refused {step.per_second('refused_reads_total'):.0f}")
 
     def audit(self) -> None:
         self.serve(auditing=True)
@@ -267,6 +279,13 @@ def costs(step: Step) -> str:
             f" {step.used['pages_read_total'] / reads:.2f}pg")
 
 
+def time_since(began: float, stolen: float) -> str:
+    """Says how much of it a virtual machine's host kept from the processors."""
+    seconds = time.monotonic() - began
+    share = (stolen_seconds() - stolen) / seconds / os.sysconf("SC_NPROCESSORS_ONLN")
+    return f"{seconds:.0f} s, {share:.1%} stolen"
+
+
 def add_step_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seconds", type=int, help="of each step; default: 6 to 30")
     parser.add_argument("--pool-times", type=float, default=1, help="20 makes the store fit")
@@ -318,10 +337,8 @@ def main() -> None:
             traceback.print_exc()
             summary.append(f"{workload} BROKE OFF: {str(error)[-200:]}")
             broke = True
-    seconds = time.monotonic() - began
-    share = (stolen_seconds() - stolen) / seconds / os.sysconf("SC_NPROCESSORS_ONLN")
-    print(f"== {options.build.name}: {options.keys / 1e6:g} million keys, {seconds:.0f} s,"
-          f" {share:.1%} stolen{', no wrong answer' * (not broke)}", *summary, sep="\n")
+    print(f"== {options.build.name}: {options.keys / 1e6:g} million keys, {time_since(began, stolen)}"
+          f"{', no wrong answer' * (not broke)}", *summary, sep="\n")
     sys.exit(broke)
 
 

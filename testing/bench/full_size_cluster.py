@@ -29,6 +29,8 @@ VOTER_HEAP_MIB, VOTER_FIXED_MIB = 2048, 2816
 # With buffers under a megabyte, a store would do little but sync files.
 MAX_DIVISOR = 50
 NO_AUDIT_MS, SETTLING_SECONDS = 10**10, 10
+# With too few keys, a listener never keeps any.
+RANGES_SECONDS = 120
 COUNTERS = ("reads_total", "refused_reads_total", "pages_read_total", "store_written_bytes_total",
             "cpu_seconds_total")
 PORTS = {"mix": 0, "engines": 100, "iceberg": 200}
@@ -147,7 +149,7 @@ class Cluster:
             self.start(node, own, measured, self.heap_mib, f"{self.listener_flags} {absent}")
         for node in listeners:
             node.await_metric("ready")
-            node.await_metric("kept_ranges", int(self.options.pool_times == 1))
+            node.await_metric("kept_ranges", int(self.options.pool_times == 1), RANGES_SECONDS)
         # A listener owns its ranges once it has loaded them, and the directory has said so.
         before = 0.0
         while 1.01 * before < (before := sum(node.metric("pool_used_bytes") for node in listeners)):
@@ -215,7 +217,8 @@ class Cluster:
             found.update(own | {f"reads of {node.address}": own["reads_total"]})
         found["merge_cpu"] = thread_seconds(self.first.process.pid, ".*merge")
         for voter in self.voters:
-            found.update(voters_cpu=voter.metric("cpu_seconds_total"), voters_pages=voter.disk_reads())
+            found.update(voters_cpu=voter.metric("cpu_seconds_total"), voters_pages=voter.disk_reads(),
+                         voters_reads=voter.metric("reads_total"))
         return found
 
     def drop_others(self) -> None:

@@ -6,6 +6,7 @@ Each TRIAL is one outage of the same cluster. It names the restarted listeners' 
 any flags for their JVMs.
 """
 import argparse
+import contextlib
 import csv
 import json
 import os
@@ -27,13 +28,13 @@ CALM_SECONDS = 3
 class Cluster:
     def __init__(self, args):
         self.args, self.cores = args, {}
+        self.folders = argparse.Namespace(**{name: args.dir / name for name in ("plan", "data", "results")})
         ports = iter(range(7100, 8000, 10))
         self.roles = {role: [] for role in ("voters", "listeners", "generators")}
         for role, addresses in self.roles.items():
             for cores in getattr(args, role):
                 addresses.append(f"127.0.0.1:{next(ports)}")
                 self.cores[addresses[-1]] = cores
-        self.nodes = self.roles["voters"] + self.roles["listeners"]
         words = [word for role, addresses in self.roles.items() for word in ("--" + role, *addresses)]
         subprocess.run([HERE / "machines.py", "plan", args.dir / "plan", "--keys", str(args.keys), *words],
                        check=True)
@@ -44,9 +45,26 @@ class Cluster:
             subprocess.run(command, env={**os.environ, **env, "MACHINES_AT": address}, check=True,
                            stdout=subprocess.DEVNULL)
 
-        env.update({"MACHINES_" + name.upper(): self.args.dir / name for name in ("plan", "data", "results")})
+        env.update({"MACHINES_" + name.upper(): folder for name, folder in vars(self.folders).items()})
         with ThreadPoolExecutor(len(addresses)) as pool:
             list(pool.map(at, addresses))
+
+
+@contextlib.contextmanager
+def fresh_cluster(args, roles=("voters", "listeners")):
+    if args.dir.exists() and not (args.dir / "plan/plan.json").exists():
+        sys.exit(f"{args.dir} is not from an earlier run")
+    shutil.rmtree(args.dir, ignore_errors=True)
+    args.dir.mkdir(parents=True)
+    cluster = Cluster(args)
+    try:
+        cluster.step(cluster.roles["voters"], "create")
+        started = [address for role in roles for address in cluster.roles[role]]
+        cluster.step(started, "start")
+        cluster.step(started, "ready")
+        yield cluster
+    finally:
+        cluster.step(list(cluster.cores), "stop", "--all", "--kill")
 
 
 def await_ready(args, number, started):
@@ -126,21 +144,11 @@ def main():
     parser.add_argument("--generator-flags", default="-Xms6g -Xmx6g")
     parser.add_argument("--no-ledgerview", action="store_true")
     args = parser.parse_args()
-    if args.dir.exists() and not (args.dir / "plan/plan.json").exists():
-        sys.exit(f"{args.dir} is not from an earlier run")
-    shutil.rmtree(args.dir, ignore_errors=True)
-    args.dir.mkdir(parents=True)
-    cluster = Cluster(args)
-    try:
-        cluster.step(cluster.roles["voters"], "create")
-        cluster.step(cluster.nodes, "start")
-        cluster.step(cluster.nodes, "ready")
+    with fresh_cluster(args) as cluster:
         if not args.no_ledgerview:
             cluster.step(cluster.roles["generators"], "ledgerview")
         for number, words in enumerate(args.trials):
             trial(cluster, f"run-{number}", *words.split(","))
-    finally:
-        cluster.step(list(cluster.cores), "stop", "--all", "--kill")
 
 
 if __name__ == "__main__":

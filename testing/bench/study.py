@@ -120,9 +120,12 @@ class Node:
         rows = [line.split() for line in Metrics(self).get("/metrics", timeout=10).splitlines() if line]
         return [sum(float(row[1]) for row in rows if row[0] == "quarry_meta_" + name) for name in names]
 
-    def await_metric(self, name: str, least: float = 1) -> float:
+    def await_metric(self, name: str, least: float = 1, most_seconds: float = 3600) -> float:
         """Returns the seconds since the process started."""
+        deadline = time.monotonic() + most_seconds
         while self.metric(name) < least:
+            if time.monotonic() > deadline:
+                raise RuntimeError(f"{self.folder.name}'s {name} stayed under {least:g} for {most_seconds} s")
             time.sleep(0.1)
         return time.monotonic() - self.started
 

@@ -2,6 +2,7 @@
 """Finds one listener's peak, offers it four times that for 30 s, and prints how it fared.
 
 QUARRY names another build's command, from 0.3.0 on. The default cores assume a machine with 32.
+The listener gets one core, since the generator cannot offer four times the peak of two.
 If the listener has idle time during the surge, the generator may be the limit.
 """
 import argparse
@@ -60,7 +61,7 @@ def surge(args, options, nodes, offered, counted, seconds):
     start = int(time.time()) + NOTICE_SECONDS
     generator = bench(args, "--workload", "overload", "--reads", offered // SURGE_FACTOR,
                       "--writes", args.writes, "--start-at", start, "--warm-up", args.warm_up,
-                      "--seconds", seconds, "--timeline", timeline, *options)
+                      "--seconds", seconds, "--timeline", timeline, "--threads", args.threads, *options)
     try:
         samples = []
         for second in (counted.start, counted.stop):
@@ -131,9 +132,11 @@ def main():
     parser.add_argument("--reads", type=int, default=150_000, help="where the search for the peak starts")
     parser.add_argument("--peak", type=int, help="skip the search")
     parser.add_argument("--warm-up", type=int, default=10)
+    parser.add_argument("--threads", type=int, default=12,
+                        help="the generator's, which it would choose for the rate before the surge")
     parser.add_argument("--voters", default="5")
     parser.add_argument("--generator-flags", default="-Xms12g -Xmx12g -Xmn9g")
-    for part, cores in dict(voter="0-7", listener="8-9", ledgerview="10-11", generator="12-31").items():
+    for part, cores in dict(voter="0-7", listener="8", ledgerview="10-11", generator="12-31").items():
         parser.add_argument(f"--{part}-cores", default=cores)
     args, options = parser.parse_known_args()
     args.dir.mkdir(parents=True, exist_ok=True)

@@ -8,6 +8,7 @@ Parts run in order. Those that are joined by + run at once. A * marks those that
   keys            load the keys of 'number', which otherwise does so itself
   number:RATE     the mix with 20 million keys: go up from this rate until one misses, or down until
                   one holds. RATE:N stops after N rates. The build's own generator drives it
+  steps:RATE...   the same at each of these rates, whether it holds or not
   long:RATE       the mix with 50 million keys, for ten minutes
   engines:RATE  * that workload with 10 million keys
   surge:RATE      surge.py, whose search for the peak starts at this rate
@@ -46,8 +47,8 @@ from pathlib import Path
 
 import tables_tls
 from study import disk_bytes
-from tables_part import (BENCH, CHECKOUT, CORES, Part, Process, class_path, cores, interrupted, latencies,
-                         stolen_seconds)
+from tables_part import (BENCH, CHECKOUT, CORES, Part, Process, Steal, class_path, cores, interrupted,
+                         latencies)
 
 RATES = [12_500, 25_000, 50_000, 100_000, 200_000, 300_000, 400_000, 600_000, 800_000, 1_000_000]
 NUMBER_KEYS = 20_000_000
@@ -70,13 +71,15 @@ def traffic(part: Part, keys: int, reads: int, warm_up: int, seconds: int = 30) 
 
 def results(part: Part, process: Process) -> Iterator[dict]:
     """Notes and yields the figures of each run of 'bench --json' in a process's output."""
-    used = ""
+    used, since = "", Steal()
     for line in process.lines():
-        if line.startswith("Cores used") and (listeners := re.findall(r"listener-\d+ ([\d.]+)", line)):
+        if line.startswith("Running"):
+            since = Steal()
+        elif line.startswith("Cores used") and (listeners := re.findall(r"listener-\d+ ([\d.]+)", line)):
             used = f" cores {max(listeners, key=float)}/{line.split()[-1]}"
         elif line.startswith('{"readsPerSecond"'):
             result = json.loads(line)
-            part.note(f"{result['settings']['reads']} {latencies(result)}{used}")
+            part.note(f"{result['settings']['reads']} {latencies(result)}{used} {since}")
             yield result
 
 
@@ -104,6 +107,11 @@ def number(part: Part, rate: int, most: int = 3) -> None:
             cluster.end_input()
 
 
+def steps(part: Part, first: int, *later: int) -> None:
+    runs = [traffic(part, NUMBER_KEYS, first, 20), *(traffic(part, NUMBER_KEYS, rate, 8) for rate in later)]
+    list(results(part, pinned(part, part.kept("number"), *runs)))
+
+
 def long(part: Part, rate: int) -> None:
     heap = {} if part.options.rehearse else {"BENCH_JAVA_OPTS": "-Xms20g -Xmx20g -Xmn9g"}
     timeline = part.logs / "timeline.csv"
@@ -128,7 +136,7 @@ def surge(part: Part, rate: int) -> None:
     small = ["--peak", part.size(rate), "--voters", 1, "--generator-flags=-Xmx1g"]
     script = part.start("surge", EVERY_CORE, BENCH / "surge.py", part.scratch(), "--reads", rate,
                         "--keys", part.size(5_000_000), "--writes", part.size(20_000),
-                        "--voter-cores", cores(0, 7), "--listener-cores", cores(8, 9),
+                        "--voter-cores", cores(0, 7), "--listener-cores", cores(8, 8),
                         "--ledgerview-cores", cores(10, 11), "--generator-cores", cores(12, 31),
                         *(small if part.options.rehearse else []), QUARRY=part.quarry)
     note_matches(part, script, "(.+)")
@@ -209,7 +217,7 @@ def bulk(part: Part) -> None:
 
 
 PARTS: dict[str, Callable[..., None]] = {
-    "keys": keys, "number": number, "long": long, "engines": engines, "surge": surge,
+    "keys": keys, "number": number, "steps": steps, "long": long, "engines": engines, "surge": surge,
     "mix": partial(tables_tls.read_cost, place=0, workload="mix", writes=20_000),
     "own-mix": partial(tables_tls.read_cost, place=1, workload="mix", writes=20_000, own_generator=True),
     "listings": partial(tables_tls.read_cost, place=2, workload="engines", reads=8000),
@@ -225,7 +233,7 @@ def measure(options: argparse.Namespace, word: str) -> tuple[bool, str]:
     """Returns whether the part ran to its end, and its summary."""
     name, *numbers = word.split(":")
     part, ended = Part(name, options), True
-    began, stolen = time.monotonic(), stolen_seconds()
+    since = Steal()
     try:
         with part:
             PARTS[name](part, *map(int, numbers))
@@ -233,9 +241,7 @@ def measure(options: argparse.Namespace, word: str) -> tuple[bool, str]:
         traceback.print_exc()
         part.note(f"BROKE OFF: {error!r}")
         ended = False
-    seconds = time.monotonic() - began
-    share = (stolen_seconds() - stolen) / seconds / os.sysconf("SC_NPROCESSORS_ONLN")
-    return ended, "\n".join([f"[{name}, {seconds:.0f} s, {share:.1%} stolen]", *part.summary])
+    return ended, "\n".join([f"[{name}, {since.seconds():.0f} s, {since}]", *part.summary])
 
 
 def main() -> None:

@@ -52,6 +52,20 @@ def stolen_seconds() -> float:
     return int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK")
 
 
+class Steal:
+    """The share of the machine's processor time that its host has kept since this was made."""
+
+    def __init__(self) -> None:
+        self.began, self.stolen = time.monotonic(), stolen_seconds()
+
+    def seconds(self) -> float:
+        return time.monotonic() - self.began
+
+    def __str__(self) -> str:
+        share = (stolen_seconds() - self.stolen) / self.seconds() / os.sysconf("SC_NPROCESSORS_ONLN")
+        return f"{share:.1%} stolen"
+
+
 class Process:
     """A command in a process group of its own, whose output goes to a log."""
 

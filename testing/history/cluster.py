@@ -11,9 +11,9 @@ from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
 DEPLOY = Path(__file__).resolve().parents[2] / "deploy/haproxy"
-PROXY = "10.77.0.254"
-VOTERS = {f"voter-{n}": f"10.77.0.{n}" for n in range(1, 6)}
-LISTENERS = {f"listener-{n}": f"10.77.0.{10 + n}" for n in range(1, 5)}
+PROXY = "10.200.0.254"
+VOTERS = {f"voter-{n}": f"10.200.0.{n}" for n in range(1, 6)}
+LISTENERS = {f"listener-{n}": f"10.200.0.{10 + n}" for n in range(1, 5)}
 NODES = VOTERS | LISTENERS
 SEEDS = ",".join(f"{host}:7100" for host in VOTERS.values())
 
@@ -155,12 +155,14 @@ class Cluster:
             connection.close()
 
     def post(self, node, operation, body):
+        """Returns False if the node says that nothing was done."""
         connection = HTTPSConnection(NODES[node], 7101, timeout=20, context=self.tls)
         with closing(connection):
             headers = self.bearer | {"Content-Type": "application/json"}
             connection.request("POST", "/v1/" + operation, json.dumps(body), headers)
             reply = connection.getresponse()
-            assert reply.status == 200, reply.read()
+            assert reply.status in (200, 503), reply.read()
+            return reply.status == 200
 
     def status(self, node):
         return json.loads(self.get(node, "/v1/status") or "{}")

@@ -97,7 +97,8 @@ class Run:
 
     def start_proxy(self):
         # There is no store here at which the command could prove the mark.
-        self.cluster.post("voter-1", "update-bucket", {"bucket": "lake", "complete": True})
+        mark = {"bucket": "lake", "complete": True}
+        wait_for("the mark", lambda: self.cluster.post("voter-1", "update-bucket", mark))
         self.cluster.start_proxy()
         for _ in range(3):
             self.repeat(self.client(S3Client, "proxy", [PROXY]).read, 0.1)
@@ -202,29 +203,39 @@ class Run:
         hurt("kill", *LISTENERS)
 
     def upgrade(self, with_faults=False):
-        """Takes the leader whenever it is old, so that the lead passes between the releases."""
+        cluster, options = self.cluster, self.options
+        if options.go_back:
+            # The mirror stays, since it could go back only to a copy of its database.
+            self.roll(options.quarry, with_faults=False)
+            self.note("go back")
+            self.roll(options.upgrade_from, with_faults)
+            self.note("go forward again")
+        self.roll(options.quarry, with_faults, "ledgerview")
+        cluster.launcher = options.quarry
+        self.note(cluster.cli("upgrade").strip())
+        # After 0.3.0 no uploads follow, since they would rightly stop its client's change stream.
+        self.start_proxy()
+
+    def roll(self, launcher, with_faults, *last):
+        """Takes the leader whenever it is yet to change, so that the lead passes between the releases."""
         cluster = self.cluster
-        old = self.random.sample(list(NODES), len(NODES)) + ["ledgerview"]
+        old = [*self.random.sample(list(NODES), len(NODES)), *last]
         kinds = ["cut", "kill", "pause", "empty", "old"]
         kept = self.keep_disks(cluster.leader(), self.listener()) if with_faults else ()
         while old:
             leader = cluster.leader()
             node = leader if leader in old else old[0]
             old.remove(node)
-            cluster.launchers[node] = self.options.quarry
+            cluster.launchers[node] = launcher
             # As the runbook says, a voter of 0.3.0 leaves the load balancer first.
             if self.level == 2 and node in VOTERS and not with_faults:
                 cluster.withdrawn = {VOTERS[node]}
                 time.sleep(2)
             self.hurt("stop", node)
             cluster.withdrawn = set()
-            if with_faults and len(old) % 2:
+            if with_faults and (len(old) - len(last)) % 2 == 0:
                 kind = kinds.pop(0)
                 self.hurt(kind, *kept if kind == "old" else (cluster.leader(), self.listener()))
-        cluster.launcher = self.options.quarry
-        self.note(cluster.cli("upgrade").strip())
-        # After 0.3.0 no uploads follow, since they would rightly stop its client's change stream.
-        self.start_proxy()
 
     def run(self):
         options, cluster = self.options, self.cluster
@@ -250,7 +261,7 @@ class Run:
             self.start_java("old-java", options.upgrade_from)
         self.start_http()
         self.repeat(self.read_view, 0.1)
-        time.sleep(options.calm)
+        time.sleep(options.warm_up + options.calm)
         {
             "faults": self.faults,
             "ranges": self.ranges,
@@ -285,11 +296,13 @@ def main():
         "--quarry", type=path, default=HERE.parents[1] / "quarry-meta", help="a built launcher"
     )
     parser.add_argument("--upgrade-from", type=path, help="the launcher of 0.3.0 or later")
+    parser.add_argument("--go-back", action="store_true", help="upgrade, go back, and upgrade again")
     parser.add_argument("--writes", type=int, default=1000, help="a second, for each Java client")
     parser.add_argument("--reads", type=int, default=1000, help="likewise")
     parser.add_argument("--location-bytes", type=int, default=16)
     parser.add_argument("--memory", default="256MiB", help="of each listener")
     parser.add_argument("--calm", type=int, default=6, help="seconds before and after the faults")
+    parser.add_argument("--warm-up", type=int, default=0, help="more seconds before the faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--java-options", default="-Xmx512m -XX:TieredStopAtLevel=1")
     options = parser.parse_args()

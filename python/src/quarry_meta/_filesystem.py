@@ -41,6 +41,12 @@ def register() -> None:
         fsspec.register_implementation(protocol, QuarryFileSystem, clobber=True)
 
 
+def _omit_if_absent(error: OSError) -> None:
+    """fsspec takes every error for an absence, so an outage would look like an empty directory."""
+    if not isinstance(error, (FileNotFoundError, PermissionError)):
+        raise error
+
+
 class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
     """An S3FileSystem, with the same options and answers, that asks listeners about complete buckets.
 
@@ -92,6 +98,18 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
         return dict(zip(map(_name, infos), infos)) if detail else list(map(_name, infos))
 
     find = sync_wrapper(_find)
+
+    async def _walk(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> AsyncIterator[Any]:
+        """fsspec passes no handler on to subdirectories, so each gets this default."""
+        async for step in super()._walk(path, maxdepth, **{"on_error": _omit_if_absent, **kwargs}):
+            yield step
+
+    async def _isfile(self, path: str) -> bool:
+        try:
+            return bool((await self._info(path))["type"] == "file")
+        except OSError as error:
+            _omit_if_absent(error)
+            return False
 
     async def _info(self, path: str, bucket: str | None = None, key: str | None = None, refresh: bool = False,
                     version_id: str | None = None) -> Info:

@@ -20,11 +20,11 @@ sys.path.append(str(HERE.parents[1] / "bench"))
 import full_size  # noqa: E402
 from full_size_cluster import listener_mib, run  # noqa: E402
 from study import joining, memory_group, uncache  # noqa: E402
-from tables_part import CHECKOUT, cores  # noqa: E402
+from tables_part import CHECKOUT, cores, stolen_seconds  # noqa: E402
 
 LIB = CHECKOUT / "cli/target/lib"
 AS_POSTGRES = ["setpriv", "--reuid", "postgres", "--regid", "postgres", "--clear-groups"]
-POOLERS, BACKENDS_PER_POOLER, SHARED_BUFFERS_SHARE = 2, 8, 0.25
+POOLERS, BACKENDS_PER_POOLER, SHARED_BUFFERS_SHARE = 2, 8, 0.55
 REPLAY_NICENESS = -5
 LADDER = full_size.Ladder(4, 4, (1, 2, 4, 6, 8, 10, 12, 15, 20))
 
@@ -91,7 +91,7 @@ class Postgres:
         self.group = memory_group("standby", self.memory_mib << 20)
         uncache(self.folder / "standby")
         self.start_server("primary", self.primary, cores(4, 11), "shared_buffers=8GB",
-                          "synchronous_standby_names=*", *self.options.set)
+                          "synchronous_standby_names=*")
         self.start_server("standby", self.standby, cores(0, 1),
                           f"shared_buffers={int(SHARED_BUFFERS_SHARE * self.memory_mib)}MB",
                           f"primary_conninfo=host=127.0.0.1 port={self.primary} user=postgres",
@@ -146,7 +146,7 @@ def main() -> None:
                         help="lone[:RATE,...] or peak[:RATE]; without any, it only loads the keys")
     parser.add_argument("--keys", type=int, default=12_000_000)
     parser.add_argument("--pgbouncer", default="/usr/sbin/pgbouncer")
-    parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE", help="on both servers")
+    parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE", help="on the standby")
     parser.add_argument("--base-port", type=int, default=7400)
     full_size.add_step_options(parser)
     options = parser.parse_args()
@@ -158,9 +158,10 @@ def main() -> None:
             servers.create()
     finally:
         servers.close()
+    began, stolen = time.monotonic(), stolen_seconds()
     full_size.Study(servers, summary).measure(options.rows)
-    print(f"== PostgreSQL: {options.keys / 1e6:g} million keys in {servers.memory_mib} MiB, no wrong answer",
-          *summary, sep="\n")
+    print(f"== PostgreSQL: {options.keys / 1e6:g} million keys in {servers.memory_mib} MiB,"
+          f" {full_size.time_since(began, stolen)}, no wrong answer", *summary, sep="\n")
 
 
 if __name__ == "__main__":

@@ -12,6 +12,7 @@ from http.server import BaseHTTPRequestHandler
 from pathlib import Path
 from socketserver import ThreadingUnixStreamServer
 from threading import Thread
+from urllib.parse import unquote
 
 import boto3
 from botocore.auth import S3SigV4Auth
@@ -122,6 +123,8 @@ def later_pages_spelt_oddly():
         "list-type=2&continuation-token=ENCODED",
         "list-type=2&%63ontinuation-token=TOKEN",
         "list-type=2&continuation%2dtoken=TOKEN",
+        "list-type=2&continuation-toke%6E=TOKEN",
+        "list-type=2&continuation-token=&%63ontinuation%2Dtoken=TOKEN",
         "list-type=2&continuation-token=!&continuation-token=TOKEN",
         "list-type=2&continuation-token=&continuation-token=TOKEN",
         "list-type=1&list-type=2&continuation-token=TOKEN",
@@ -138,6 +141,24 @@ def later_pages_spelt_oddly():
             reply = proxy.getresponse()
             sides.add(reply.getheader("x-amz-id-2", "proxy").split("-")[0])
         print(f"{query}: {reply.status}", *sorted(sides))
+
+
+def get_as_spelt(rest, **more):
+    signed = signed_headers("GET", f"{PROXY}/{BUCKET}{unquote(rest)}")
+    proxy = http.client.HTTPSConnection(DOMAIN, int(PORT))
+    proxy.request("GET", f"/{BUCKET}{rest}", headers=signed | more)
+    reply = proxy.getresponse()
+    return f"{reply.status} {answerer(reply.headers) if 'x-amz-request-id' in reply.headers else 'proxy'}"
+
+
+def escaped_names():
+    for rest in ("/top?response%2Dcontent%2dtype=a", "/top?%78-id=GetObject", "?%76ersions="):
+        print(f"{rest}: {get_as_spelt(rest)}")
+
+
+def long_head():
+    """The example store takes no such head. The refusal of a loop shows that the proxy has read it."""
+    print(get_as_spelt("/top", **{"padding": "a" * 40_000, "x-quarry-forwarded": "1"}))
 
 
 def sign_port_443():

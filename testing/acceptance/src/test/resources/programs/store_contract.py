@@ -83,10 +83,13 @@ def delete_old_versions():
     print(*(status(PROXIED.delete_object, Key="pruned", VersionId=each) for each in ("old", old)))
     PROXIED.put_object(Bucket=BUCKET, Key="hidden", Body=b"1")
     PROXIED.delete_object(Bucket=BUCKET, Key="hidden")
+    PROXIED.put_object(Bucket=BUCKET, Key="undeleted", Body=b"1")
+    marker = PROXIED.delete_object(Bucket=BUCKET, Key="undeleted")["VersionId"]
+    PROXIED.delete_object(Bucket=BUCKET, Key="undeleted", VersionId=marker)
     head = from_listener(lambda: PROXIED.head_object(Bucket=BUCKET, Key="pruned"))
     assert head["VersionId"] == current
     assert described(head) == described(DIRECT.head_object(Bucket=BUCKET, Key="pruned"))
-    report("", "pruned", "hidden")
+    report("", "pruned", "hidden", "undeleted")
 
 
 def list_versions():

@@ -70,7 +70,7 @@ final class CompareCommand extends ComparingCommand {
       text +=
           String.format(
               Locale.ROOT,
-              "\n  Records with no content type, whose HEAD may lack the store's headers: %,d",
+              "\n  Records with no content type, whose HEADs the proxy leaves to the store: %,d",
               result.withoutContentType());
     }
     return cleared.contains(result.bucket())

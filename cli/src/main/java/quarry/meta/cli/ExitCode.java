@@ -1,5 +1,7 @@
 package quarry.meta.cli;
 
+import java.util.Map;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /** What a script can tell from a command's exit code. */
@@ -8,20 +10,29 @@ final class ExitCode {
   static final int FAILED = 1;
   static final int BAD_INPUT = 2;
   static final int NOT_FOUND = 3;
-
-  /** A condition did not hold, or a bucket exists, is not empty or is at its quota. */
   static final int CONFLICT = 4;
-
-  /** Nothing happened, and the command may be run again. */
   static final int UNAVAILABLE = 5;
-
   static final int OUTCOME_UNKNOWN = 6;
   static final int DENIED = 7;
-
-  /** It failed, for whatever cause, after it had changed something. */
   static final int PARTLY_DONE = 8;
 
   private ExitCode() {}
+
+  /** For the help and the manual. */
+  static Map<String, String> meanings() {
+    return UsageMessageSpec.keyValuesMap(
+        OK + ":The command succeeded.",
+        FAILED + ":It failed for another reason. If only its output failed, its work may be done.",
+        BAD_INPUT + ":An option, an argument or an input row is invalid.",
+        NOT_FOUND + ":The key, bucket or upload does not exist.",
+        CONFLICT
+            + ":A condition or a check failed, a part is invalid, or the bucket already exists,"
+            + " is not empty or is at its quota.",
+        UNAVAILABLE + ":The cluster is unavailable. Nothing happened, so you can run it again.",
+        OUTCOME_UNKNOWN + ":The change may or may not have been made.",
+        DENIED + ":Access was denied.",
+        PARTLY_DONE + ":It failed after it had changed something. Standard error says what.");
+  }
 
   static int of(ErrorCode code) {
     return switch (code) {

@@ -113,16 +113,9 @@ public final class Main {
       err.flush();
       return ExitCode.BAD_INPUT;
     }
-    CommandLine line = new CommandLine(new Main());
-    Map<String, Class<?>> commands = commands();
-    // Reading the annotations of every command would double a short one's run time.
-    if (args.length > 0 && commands.containsKey(args[0])) {
-      line.addSubcommand(args[0], commands.get(args[0]));
-    } else {
-      commands.forEach(line::addSubcommand);
-    }
     int code =
-        line.setOut(out)
+        commandLine(args)
+            .setOut(out)
             .setErr(err)
             .registerConverter(Path.class, text -> convert(text, LocalPaths::parse))
             .registerConverter(Location.class, text -> convert(text, Location::parse))
@@ -134,6 +127,23 @@ public final class Main {
     out.flush();
     err.flush();
     return code;
+  }
+
+  /** Has only the subcommand that the arguments name, or all if they name none. */
+  static CommandLine commandLine(String... args) {
+    CommandLine line = new CommandLine(new Main());
+    Map<String, Class<?>> commands = commands();
+    // Reading the annotations of every command would double a short one's run time.
+    if (args.length > 0 && commands.containsKey(args[0])) {
+      return line.addSubcommand(args[0], commands.get(args[0]));
+    }
+    commands.forEach(line::addSubcommand);
+    // Set last, so that the subcommands' help does not inherit the list.
+    line.getCommandSpec()
+        .usageMessage()
+        .exitCodeListHeading("Exit codes:%n")
+        .exitCodeList(ExitCode.meanings());
+    return line;
   }
 
   /** Picocli would repeat the whole argument for any other exception, password and all. */

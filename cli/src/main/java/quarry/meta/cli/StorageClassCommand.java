@@ -16,7 +16,7 @@ import quarry.meta.protocol.Texts;
       StorageClassCommand.Remove.class
     })
 final class StorageClassCommand {
-  @Command(name = "list", description = "List them: S3's, and the cluster's own.")
+  @Command(name = "list", description = "List the storage classes: S3's, and the cluster's own.")
   static final class Show extends ClientCommand {
     @Override
     int run(QuarryClient client) {

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.store.StoreCursor;
@@ -301,6 +302,37 @@ class BlobGuardTest {
         .containsOnly(
             "ann in the bucket bucket puts new locations without a birth token",
             "a caller in the bucket bucket removes records that hold blobs, without objectModel");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/put-names-a-freed-blob.md",
+      withExceptions = AssertionError.class)
+  void belowLevelFourAFreedLocationIsRefusedForEverToo() {
+    node.formatLevel = FormatLevel.THIRD;
+    ok(put("a", "L"));
+    ok(delete("a"));
+    passMinutes(45);
+
+    assertThat(node.write(put("b", "L")).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/batch-moves-lose-parts.md",
+      withExceptions = AssertionError.class)
+  void belowLevelFourAMoveInTwoCallsFreesNoPart() {
+    node.formatLevel = FormatLevel.THIRD;
+    ok(inParts("a", "L"));
+    Write.Builder moved = Requests.put("b", "e");
+    moved.getPutBuilder().getRecordBuilder().setSize(node.stat("a").getSize());
+    ok(moved);
+    passMinutes(45);
+
+    node.write(delete("a"));
+    node.drain();
+
+    assertThat(freed()).isEmpty();
   }
 
   private boolean hasRecentFacts() {

@@ -17,6 +17,7 @@ import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.OpenPin;
+import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
@@ -109,6 +110,25 @@ class LimitedReadsTest {
 
     assertThat(node.read(tenant).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
     assertThat(takeAll(open, "one too many")).isZero();
+  }
+
+  @Test
+  void aDeletedBucketStaysHiddenInAnothersPinHoweverManyAreDeletedAfterIt() {
+    Request open = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance()).build();
+    long pin = Requests.body(node.read(open), Pin.parser()).getPinId();
+    Request.Builder scan = Request.newBuilder().setScan(Scan.newBuilder().setPinId(pin));
+    Request byTenant = scan.clone().addCallerBuckets("abc").setCallerKeyId("tenant").build();
+    node.write(Requests.delete("k").setBucket("abc"));
+    assertThat(node.read(byTenant).getError()).isEqualTo(ErrorCode.OK);
+
+    node.write(Requests.deleteBucket().setBucket("abc"));
+    for (int i = 0; i < 1100; i++) {
+      assertThat(node.read(byTenant).getError()).isEqualTo(ErrorCode.PIN_LOST);
+      node.write(Requests.createBucket().setBucket("other"));
+      node.write(Requests.deleteBucket().setBucket("other"));
+    }
+
+    assertThat(node.read(scan.build()).getError()).isEqualTo(ErrorCode.OK);
   }
 
   private long takeAll(Request.Builder open, String keyId) {

@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.namespace.read.Pins;
@@ -27,6 +28,7 @@ import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.write.KnownClasses;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.UsageReader;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.BucketObjects;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ClosePin;
@@ -39,6 +41,9 @@ import quarry.meta.protocol.wire.Pin;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.ScanPage;
+import quarry.meta.protocol.wire.Versioning;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
 
 class PinAndScanTest {
   private final TestNode node = TestNode.with("a", "b", "c");
@@ -227,6 +232,35 @@ class PinAndScanTest {
     node.write(Requests.delete("b"));
 
     assertThat(node.namespace.takeBackPins(500, 1 << 20, true)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/disk-kept-for-others.md",
+      withExceptions = AssertionError.class)
+  void aLargeRowIsNotPricedAsTheMeanOfSmallOnes() {
+    Write.Builder large = put("large", "e");
+    large.getPutBuilder().getRecordBuilder().setAttributes(ByteString.copyFrom(new byte[1000]));
+    node.write(large);
+    pin(0);
+    node.write(Requests.delete("large"));
+
+    assertThat(node.namespace.takeBackPins(1000, 100, true)).isOne();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/disk-kept-for-others.md",
+      withExceptions = AssertionError.class)
+  void aPinIsChargedForAnOldVersionThatIsRemoved() {
+    node.write(Requests.versioning(Versioning.VERSIONING_ENABLED));
+    node.write(put("b", "newer"));
+    pin(0);
+    Write.Builder removal = Requests.delete("b");
+    removal.getDeleteBuilder().setVersionId(VersionIds.NULL);
+    body(node.write(removal), WriteResult.parser());
+
+    assertThat(node.namespace.takeBackPins(10, 4000, true)).isOne();
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.protocol.IdempotencyKeys;
@@ -173,6 +174,24 @@ class VersionsTest {
                     Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setCountBlobs(true)))
                 .getError())
         .isEqualTo(ErrorCode.BUCKET_NOT_EMPTY);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/versions.md", withExceptions = AssertionError.class)
+  void aQuotaOfObjectsLimitsMarkersOfKeysThatNeverExisted() {
+    ok(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setQuotaObjects(1)));
+
+    IntStream.range(0, 10).forEach(i -> node.write(delete("missing" + i)));
+
+    assertThat(listed()).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/versions.md", withExceptions = AssertionError.class)
+  void aFullDiskTakesADeleteWithoutAnId() {
+    node.spaceProblem = "the disk is full";
+
+    ok(delete("k"));
   }
 
   @Test

@@ -38,6 +38,7 @@ import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.UpdateBucket;
+import quarry.meta.protocol.wire.Versioning;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
@@ -166,7 +167,7 @@ class WriteWeightTest {
 
   @Test
   void soAreThoseThatHaveAttributesAndCountedBlobs() {
-    assertOk(deleteTheHeaviest(false));
+    assertOk(deleteTheHeaviest());
   }
 
   @Test
@@ -174,17 +175,24 @@ class WriteWeightTest {
       value = "journal/bugs/import-frees-a-renamed-objects-blob.md",
       withExceptions = AssertionError.class)
   void soAreTheyDuringAMigration() {
-    assertOk(deleteTheHeaviest(true));
+    assertOk(
+        deleteTheHeaviest(Requests.write().setBeginMigration(BeginMigration.getDefaultInstance())));
   }
 
-  private static Reply deleteTheHeaviest(boolean migrating) {
+  @Test
+  @ExpectedToFail(value = "journal/versions.md", withExceptions = AssertionError.class)
+  void soAreTheyInAVersionedBucket() {
+    assertOk(deleteTheHeaviest(Requests.versioning(Versioning.VERSIONING_ENABLED)));
+  }
+
+  private static Reply deleteTheHeaviest(Write.Builder... before) {
     TestNode node = TestNode.with().callingAsStore();
     node.write(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setCountBlobs(true)));
     for (int from = 0; from < 1000; from += 100) {
       assertOk(node.write(batch(from, from + 100, WriteWeightTest::heaviest)));
     }
-    if (migrating) {
-      node.write(Requests.write().setBeginMigration(BeginMigration.getDefaultInstance()));
+    for (Write.Builder write : before) {
+      node.write(write);
     }
     return node.write(batch(0, 1000, i -> delete("a", i)));
   }

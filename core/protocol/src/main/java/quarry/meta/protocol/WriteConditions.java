@@ -2,6 +2,7 @@ package quarry.meta.protocol;
 
 import com.google.protobuf.Message;
 import java.util.List;
+import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.RecordTest;
 import quarry.meta.protocol.wire.Write;
 
@@ -17,6 +18,21 @@ public final class WriteConditions {
         || test.hasModifiedFromMs()
         || test.hasModifiedBeforeMs()
         || hasIfField(write);
+  }
+
+  /**
+   * Whether it only gives one version of a record a new number and time. A store sends this in
+   * place of a repeated put. No S3 call can name such a version, so the condition is not its
+   * caller's.
+   */
+  public static boolean isRenewal(Write write) {
+    Copy copy = write.getCopy();
+    Copy.Builder plain =
+        Copy.newBuilder()
+            .setKey(copy.getKey())
+            .setTo(copy.getKey())
+            .setIfVersion(copy.getIfVersion());
+    return !write.hasTest() && copy.equals(plain.build());
   }
 
   private static boolean hasIfField(Object value) {

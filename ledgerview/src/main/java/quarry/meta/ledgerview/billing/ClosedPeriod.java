@@ -34,6 +34,12 @@ public record ClosedPeriod(
         number, startMs, endMs, firstIndex, lastIndex, missingMs, true, historyId);
   }
 
+  /** The same period with sums that are not exact, and nothing counted for the given time. */
+  ClosedPeriod incomplete(long uncountedMs) {
+    return new ClosedPeriod(
+        number, startMs, endMs, firstIndex, lastIndex, uncountedMs, false, historyId);
+  }
+
   /** Its start and end, for people. */
   public String span() {
     return Instant.ofEpochMilli(startMs) + " to " + Instant.ofEpochMilli(endMs);

@@ -36,17 +36,7 @@ public record PeriodUsage(ClosedPeriod period, List<ViewRow> rows, List<ViewRow>
   /** As if none of its time had been measured. */
   PeriodUsage unmeasured() {
     return new PeriodUsage(
-        new ClosedPeriod(
-            period.number(),
-            period.startMs(),
-            period.endMs(),
-            period.firstIndex(),
-            period.lastIndex(),
-            period.endMs() - period.startMs(),
-            false,
-            period.historyId()),
-        List.of(),
-        List.of());
+        period.incomplete(period.endMs() - period.startMs()), List.of(), List.of());
   }
 
   /** The same amounts, but incomplete if the period {@link ClosedPeriod#beginsBefore} this time. */
@@ -54,17 +44,6 @@ public record PeriodUsage(ClosedPeriod period, List<ViewRow> rows, List<ViewRow>
     if (!period.beginsBefore(timeMs)) {
       return this;
     }
-    return new PeriodUsage(
-        new ClosedPeriod(
-            period.number(),
-            period.startMs(),
-            period.endMs(),
-            period.firstIndex(),
-            period.lastIndex(),
-            period.missingMs(),
-            false,
-            period.historyId()),
-        rows,
-        ownerRows);
+    return new PeriodUsage(period.incomplete(period.missingMs()), rows, ownerRows);
   }
 }

@@ -104,7 +104,7 @@ final class FrontEnds {
     }
     metrics = new NodeMetrics(replica);
     metrics.register(counters, auditor, host.peers::sentBytes);
-    budget = new Budget(new Sizing(config).budget());
+    budget = host.budget;
     metrics.register(budget);
     metrics.register(ranges);
     host.latencies.register(metrics.registry());

@@ -23,6 +23,7 @@ import quarry.meta.consensus.replica.ListenerReplica;
 import quarry.meta.consensus.replica.Replica;
 import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.namespace.store.StoreException;
+import quarry.meta.protocol.budget.Budget;
 import quarry.meta.requests.Leadership;
 import quarry.meta.requests.OutdatedCallers;
 import quarry.meta.requests.VoterLeadership;
@@ -39,6 +40,7 @@ import quarry.meta.server.request.WriteThreads;
 import quarry.meta.server.space.SpaceWatch;
 import quarry.meta.server.state.ApplyThread;
 import quarry.meta.server.state.CurrentNamespace;
+import quarry.meta.server.state.RoomForEntries;
 import quarry.meta.storage.ClockFile;
 import quarry.meta.storage.Disk;
 import quarry.meta.storage.DiskStore;
@@ -53,6 +55,7 @@ final class ReplicaHost {
   final PolledLoop core;
   final ReplicaStorage storage;
   final CurrentNamespace state;
+  final Budget budget;
   final WritePath writes;
   final PeerNetwork peers;
   final Replica replica;
@@ -93,7 +96,9 @@ final class ReplicaHost {
       condemnIfDamaged(e);
       throw e;
     }
-    ApplyThread applier = openParts.keep(new ApplyThread(state, core, this::fail));
+    budget = new Budget(sizing.budget());
+    RoomForEntries room = new RoomForEntries(budget, sizing.heapBytes());
+    ApplyThread applier = openParts.keep(new ApplyThread(state, room, core, this::fail));
     EventLoop bulkLoop = openParts.loops("bulk", 1).next();
     CopyGuard guard =
         new CopyGuard(

@@ -71,6 +71,10 @@ final class Sizing {
     return config.role() == NodeConfig.Role.VOTER;
   }
 
+  long heapBytes() {
+    return heapBytes;
+  }
+
   private boolean isOneCoreListener() {
     return !isVoter() && Runtime.getRuntime().availableProcessors() == 1;
   }

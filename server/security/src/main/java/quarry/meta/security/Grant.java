@@ -40,7 +40,7 @@ public record Grant(String name, Role role, String keyId, List<String> buckets, 
 
   /**
    * Returns the request with what its handlers must know of the caller, in place of whatever the
-   * caller claimed. A stat or a list is returned as it is.
+   * caller claimed. A stat or a list with no pin is returned as it is.
    */
   public Request identify(Request request) {
     if (request.hasWrite()) {
@@ -59,6 +59,14 @@ public record Grant(String name, Role role, String keyId, List<String> buckets, 
     }
     if (request.hasAdmin() || request.hasOpenPin() || request.hasReadChanges()) {
       return limit(request.toBuilder().setCallerKeyId(keyId).setCallerSecret(secret).build());
+    }
+    if (isLimited() && (request.hasClosePin() || Operations.of(request).pinId(request) != 0)) {
+      // The pin may be another's.
+      return request.toBuilder()
+          .setCallerKeyId(keyId)
+          .clearCallerBuckets()
+          .addAllCallerBuckets(buckets)
+          .build();
     }
     return limit(request);
   }

@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.ClockHistory;
 
 class WallClockTest {
@@ -74,6 +75,16 @@ class WallClockTest {
     known = clock.afterSteps(known, stepped.confirmed(START_MS + 1000).doubts());
 
     assertThat(known.disputes()).containsExactly(new WitnessedTime.Dispute(0, START_MS));
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/outside-clock.md", withExceptions = AssertionError.class)
+  void rightClocksAgreeThoughTheReaderComparesThemOnlyEverySixSeconds() {
+    for (int reading = 0; reading < 100; reading++) {
+      read(6000, wallMs + 6000);
+    }
+
+    assertThat(known.agreedMs()).isPositive();
   }
 
   private void read(long afterMs, long entryMs) {

@@ -120,7 +120,7 @@ final class Contents {
     return buffers.contains(buffer);
   }
 
-  /** The runs may be closed at any moment, unless the caller does the background work. */
+  /** The runs may be closed at any moment, except within {@link Commits#alone}. */
   synchronized RunSet runs() {
     return runs;
   }

@@ -46,6 +46,10 @@ final class LastingViews {
     return views.getLast();
   }
 
+  synchronized boolean holdBuffers() {
+    return buffered.stream().anyMatch(view -> oldestBufferOf(view) != null);
+  }
+
   /**
    * Returns the views that hold the oldest flushed write buffer, oldest first. If the disk cannot
    * spare its copy they are expired instead, well before {@link #limit} would expire older views.

@@ -10,12 +10,14 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.listenerstore.buffer.BufferCopier;
 import quarry.meta.listenerstore.buffer.WriteBuffer;
 import quarry.meta.listenerstore.io.Folder;
+import quarry.meta.listenerstore.merge.Claim;
 import quarry.meta.listenerstore.merge.Column;
 import quarry.meta.listenerstore.merge.Merge;
 import quarry.meta.listenerstore.merge.MergePolicy;
@@ -36,9 +38,9 @@ import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.FormatLevel;
 
 /**
- * A store's background work, in small steps: flushes, merges, copies of write buffers for pins, and
- * deletions. A flush or a copy may interrupt a merge between two of its runs. One thread at a time
- * calls it.
+ * One worker's share of a store's background work, in small steps. The main worker flushes, merges,
+ * and copies write buffers for pins. A flush or a copy may interrupt its merge between two runs.
+ * Helpers only merge. One thread at a time calls each, and {@link Commits} keeps them apart.
  */
 final class Maintenance {
   private static final Logger LOG = LoggerFactory.getLogger(Maintenance.class);
@@ -60,10 +62,13 @@ final class Maintenance {
     void run() throws IOException;
   }
 
-  /** {@code reading} keeps the job's inputs open. */
-  private record Job(
-      Step step, BooleanSupplier mayPause, Runnable close, LayerView reading, Commit commit) {}
+  private record Job(Step step, BooleanSupplier mayPause, Runnable close, Commit commit) {}
 
+  /** All that a plan depends on. Claims end only with a commit, which changes the runs. */
+  private record Situation(RunSet runs, boolean flushWaits, boolean isShort) {}
+
+  private final boolean isMain;
+  private final Commits commits;
   private final Folder folder;
   private final StoreLimits limits;
   private final Contents contents;
@@ -74,26 +79,29 @@ final class Maintenance {
   /** The one that takes the next step, and then any merge that it has interrupted. */
   private final Deque<Job> jobs = new ArrayDeque<>();
 
-  /** What the merge in hand reads, and the runs that it has written so far. */
-  private @Nullable Column merging;
+  /** When it last found nothing to start. */
+  private @Nullable Situation fruitless;
 
-  private List<Run> unfinished = List.of();
+  /** How many buffers had been flushed when nothing was last left to merge. */
+  private volatile long settledAt;
 
-  /** The runs of which the policy has nothing to merge. */
-  private @Nullable RunSet settled;
-
-  private boolean settledWhileShort;
+  private volatile boolean hasJob;
   private volatile boolean isShort;
   private volatile boolean isOverdue;
+  private volatile boolean isCopying;
   private volatile IntSupplier formatLevel = () -> FormatLevel.OLDEST_SERVED;
 
   Maintenance(
+      boolean isMain,
+      Commits commits,
       Folder folder,
       PagePool pool,
       StoreLimits limits,
       Contents contents,
       RunFiles files,
       LastingViews lasting) {
+    this.isMain = isMain;
+    this.commits = commits;
     this.folder = folder;
     this.limits = limits;
     this.contents = contents;
@@ -117,16 +125,32 @@ final class Maintenance {
     return isOverdue;
   }
 
+  /** Of the main worker: the buffers that it flushed since merges last caught up. Any thread. */
+  long flushesBehind() {
+    return contents.flushedBuffers() - settledAt;
+  }
+
+  /** Any thread. */
+  boolean hasJob() {
+    return hasJob;
+  }
+
+  /** Whether a pin holds a write buffer, or one is being copied for pins. Any thread. */
+  boolean keepsBuffersForPins() {
+    return lasting.holdBuffers() || isCopying;
+  }
+
   /** Returns false if there was nothing to do. */
-  boolean step() throws IOException {
+  boolean step(boolean mayStart) throws IOException {
     if (files.deleteUnused()) {
       return true;
     }
     Job current = jobs.peek();
-    if (current == null || current.mayPause.getAsBoolean()) {
+    if (mayStart && (current == null || (isMain && current.mayPause.getAsBoolean()))) {
       Job next = plan();
       if (next != null) {
         jobs.push(next);
+        hasJob = true;
         return true;
       }
     }
@@ -146,47 +170,64 @@ final class Maintenance {
 
   private void end(Job job) {
     job.close.run();
-    job.reading.close();
-    if (jobs.isEmpty()) {
-      merging = null;
-      unfinished = List.of();
-    }
+    hasJob = !jobs.isEmpty();
   }
 
-  /** While a merge is in hand, plans only what frees the heap, and leaves its levels alone. */
+  /** While a merge is in hand, plans only what frees the heap. */
   private @Nullable Job plan() throws IOException {
-    Job copy = copyBuffer(lasting.toCopy(deadBytes(), folder));
+    Job copy = isMain ? copyBuffer(lasting.toCopy(commits.deadBytes(), folder)) : null;
     if (copy != null) {
       return copy;
     }
-    RunSet runs = contents.runs();
-    boolean mayFlush = contents.fullBuffers() > 0;
-    boolean needsRoom = isShort;
-    if (!mayFlush
-        && (merging != null || (runs.equals(settled) && settledWhileShort == needsRoom))) {
+    Situation now = situation();
+    // Each further merge takes more of the disk until it ends.
+    boolean mayMerge = jobs.isEmpty() && (isMain || !now.isShort);
+    if (now.equals(fruitless) || !(mayMerge || (isMain && now.flushWaits))) {
       return null;
     }
+    return commits.<@Nullable Job>alone(
+        () -> {
+          Situation locked = situation();
+          Job job = plan(locked);
+          fruitless = job == null ? locked : null;
+          return job;
+        });
+  }
+
+  private Situation situation() {
+    return new Situation(
+        contents.runs(), contents.fullBuffers() > 0 && !commits.isFlushing(), isShort);
+  }
+
+  private @Nullable Job plan(Situation now) throws IOException {
+    MergePolicy whole = policy(now.runs, _ -> true);
+    Column overdue = now.flushWaits ? whole.chooseOverdue() : null;
+    isOverdue = overdue != null;
+    Claim flush = now.flushWaits && overdue == null ? Claim.ofLevel(whole.top()) : null;
+    if (isMain && flush != null) {
+      return commits.isFree(flush) ? mergeInto(whole.top(), null, flush) : null;
+    }
+    if (!jobs.isEmpty()) {
+      return null;
+    }
+    MergePolicy free =
+        policy(now.runs, claim -> commits.isFree(claim) && (flush == null || !flush.meets(claim)));
+    Column column =
+        overdue == null || commits.isFree(overdue.claim()) ? overdue : free.chooseOverdue();
+    column = column != null ? column : free.choose(now.isShort);
+    if (column == null || (overdue == null && awaitsFirstFlush(column, now.runs))) {
+      if (commits.countInHand() == 0) {
+        settledAt = contents.flushedBuffers();
+      }
+      return null;
+    }
+    return column.isMove() ? move(column) : mergeInto(column.target(), column, column.claim());
+  }
+
+  private MergePolicy policy(RunSet runs, Predicate<Claim> isFree) {
     boolean isDeep = Feature.DEEP_LISTENER_STORE.isOnAt(formatLevel.getAsInt());
     int highest = isDeep ? 0 : RunSet.LEVELS - Manifest.FEW_LEVELS;
-    MergePolicy policy = new MergePolicy(runs.levels(), highest, limits);
-    Column column = mayFlush ? policy.chooseOverdue() : policy.choose(needsRoom);
-    isOverdue = mayFlush && column != null;
-    if (mayFlush && column == null && (merging == null || policy.top() < merging.top())) {
-      LayerView full = contents.fullView();
-      return mergeInto(policy.top(), full.buffers(), null, full);
-    }
-    if (merging != null) {
-      return null;
-    }
-    if (column == null || (!mayFlush && awaitsFirstFlush(column, runs))) {
-      settled = runs;
-      settledWhileShort = needsRoom;
-      return null;
-    }
-    merging = column;
-    return column.isMove()
-        ? move(column)
-        : mergeInto(column.target(), column.sources(), column, contents.durableView());
+    return new MergePolicy(runs.levels(), highest, limits, isFree);
   }
 
   /**
@@ -205,20 +246,25 @@ final class Maintenance {
   }
 
   private Job move(Column column) {
-    Commit commit =
-        () -> commit(column, column.target(), List.of(), column.runsIn(column.top()), 0);
-    return new Job(() -> false, () -> false, () -> {}, contents.durableView(), commit);
+    List<Run> moved = column.runsIn(column.top());
+    var change =
+        new Commits.Change(column.claim(), column, 0, column.target(), List.of(), moved, 0);
+    commits.begin(change);
+    return new Job(() -> false, () -> false, () -> {}, () -> commits.commit(change));
   }
 
-  /** Plans to merge a column, or else the full buffers of {@code reading}, into a level. */
-  private Job mergeInto(
-      int level, List<? extends Layer> sources, @Nullable Column column, LayerView reading)
-      throws IOException {
-    List<Level> levels = reading.runs().levels();
+  /** Plans to merge a column, or else the full buffers, into a level. */
+  private Job mergeInto(int level, @Nullable Column column, Claim claim) throws IOException {
+    // A merge holds no view, which would keep the runs that others replace meanwhile on the disk.
+    LayerView full = column == null ? contents.fullView() : null;
+    List<WriteBuffer.Snapshot> buffers = full == null ? List.of() : full.buffers();
+    List<? extends Layer> sources = column == null ? buffers : column.sources();
+    List<Level> levels = contents.runs().levels();
     Level target = levels.get(level);
     Level touched = new Level(MergePolicy.touched(sources, target, pages));
     long rewritten = touched.bytes() + (column == null ? 0 : bytesOf(column.sources()));
-    lasting.limit(reading.runs().bytes(), deadBytes(), folder.freeBytes() - rewritten);
+    long freeBytes = folder.freeBytes() - rewritten - commits.bytesToWrite();
+    lasting.limit(bytesOf(levels), commits.deadBytes(), freeBytes);
 
     boolean toBase = level == RunSet.BASE;
     RunBoundaries cuts =
@@ -228,47 +274,27 @@ final class Maintenance {
             toBase ? limits.runBytes() : limits.runBytes() / 4);
     List<Layer> layers = new ArrayList<>(sources);
     layers.add(touched);
-    long flushed = reading.buffers().stream().mapToLong(WriteBuffer.Snapshot::bytes).sum();
+    long flushed = buffers.stream().mapToLong(WriteBuffer.Snapshot::bytes).sum();
     boolean staysInPool =
         !toBase
             && bytesOf(levels.subList(0, level + 1)) + flushed
                 <= MAX_TOP_OF_POOL * pages.poolBytes();
     Merge.Output output = staysInPool ? files.keptWhole() : files;
     Merge merge = new Merge(new MergedEntries(layers, null, pages), cuts, toBase, output, limits);
-    if (column != null) {
-      unfinished = merge.written();
-    }
+    var change =
+        new Commits.Change(
+            claim, column, buffers.size(), level, touched.runs(), merge.written(), rewritten);
+    commits.begin(change);
+    Runnable close =
+        () -> {
+          merge.close();
+          Optional.ofNullable(full).ifPresent(LayerView::close);
+        };
     return new Job(
         merge::step,
         () -> column != null && merge.isBetweenRuns(),
-        merge::close,
-        reading,
-        () -> commit(column, level, touched.runs(), merge.written(), reading.buffers().size()));
-  }
-
-  /** Starts from the levels as they are now, since flushes may have come in between. */
-  private void commit(
-      @Nullable Column column, int target, List<Run> replaced, List<Run> added, int buffers)
-      throws IOException {
-    List<Level> levels = new ArrayList<>(contents.runs().levels());
-    levels.set(target, levels.get(target).replace(replaced, added));
-    for (int level = target - 1; column != null && level >= column.top(); level--) {
-      levels.set(level, levels.get(level).replace(column.runsIn(level), List.of()));
-    }
-    Manifest.of(levels).write(folder, Manifest.NAME);
-    contents.advance(files.setOf(levels), buffers);
-    LOG.debug(
-        "{} into {}: {} KiB; the levels hold {}",
-        column == null ? "Flushed" : column.isMove() ? "Moved" : "Merged",
-        target == RunSet.BASE ? "the base" : "level " + target,
-        new Level(added).bytes() >> 10,
-        levels.stream().map(each -> each.bytes() >> 10).toList());
-  }
-
-  /** What replaced runs take. */
-  private long deadBytes() {
-    long written = unfinished.stream().mapToLong(run -> run.summary().bytes()).sum();
-    return files.openBytes() - contents.runs().bytes() - written;
+        close,
+        () -> commits.commit(change));
   }
 
   private static long bytesOf(List<Level> levels) {
@@ -288,11 +314,15 @@ final class Maintenance {
     open.forEach(LayerView::close);
     BufferCopier copier =
         new BufferCopier(newest.buffers().getLast(), ends, pages, files, limits.runBytes());
+    isCopying = true;
     return new Job(
         copier::step,
         () -> false,
-        copier::close,
-        newest,
+        () -> {
+          copier.close();
+          newest.close();
+          isCopying = false;
+        },
         () -> moveTo(files.setOf(copier.written()), pins));
   }
 

@@ -2,6 +2,7 @@ package quarry.meta.listenerstore;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -24,10 +25,7 @@ import quarry.meta.listenerstore.run.SpareHashes;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.listenerstore.upgrade.OldLevel;
 
-/**
- * Opens and creates a store's runs, and deletes those that no view reads any more. Called by
- * whoever does the store's background work, except where a method says otherwise.
- */
+/** Opens and creates a store's runs, and deletes those that no view reads any more. Thread-safe. */
 final class RunFiles implements Merge.Output {
   /** See {@link LayerView.Context}. */
   final List<OldLevel> unconverted = new ArrayList<>();
@@ -38,7 +36,7 @@ final class RunFiles implements Merge.Output {
   private final LongSupplier random;
   private final SpareHashes spare = new SpareHashes();
   private final Preload preload;
-  private final Set<Run> open = new LinkedHashSet<>();
+  private final Set<Run> open = Collections.synchronizedSet(new LinkedHashSet<>());
   private final Queue<Run> unused = new ConcurrentLinkedQueue<>();
   private final AtomicLong openBytes = new AtomicLong();
   private final AtomicLong writtenBytes = new AtomicLong();
@@ -112,17 +110,16 @@ final class RunFiles implements Merge.Output {
     return true;
   }
 
-  /** What the open runs take on disk, in use or not. Any thread. */
+  /** What the open runs take on disk, in use or not. */
   long openBytes() {
     return openBytes.get();
   }
 
-  /** Any thread. */
   long writtenBytes() {
     return writtenBytes.get();
   }
 
-  /** Deletes nothing. */
+  /** Deletes nothing. No step of maintenance may be in progress. */
   void closeAll() {
     preload.stop();
     List.copyOf(open).forEach(this::close);

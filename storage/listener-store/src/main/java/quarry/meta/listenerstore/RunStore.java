@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +38,12 @@ import quarry.meta.namespace.store.StoreView;
 public final class RunStore implements OrderedStore {
   private static final Logger LOG = LoggerFactory.getLogger(RunStore.class);
 
+  /** How many merges may go on beside those of {@link #maintain}. */
+  public static final int MAX_HELPERS = 4;
+
+  /** One flush may set off more merges than fit in before the next, even at a low write rate. */
+  private static final int FLUSHES_BEHIND_FOR_HELP = 3;
+
   /** Enough for the indexes that a scan passes through. */
   private static final long READ_ONLY_POOL_BYTES = 1 << 20;
 
@@ -59,16 +66,20 @@ public final class RunStore implements OrderedStore {
    */
   public record Usage(long liveBytes, long deadBytes, long writtenBytes, long changes) {}
 
+  /** The lock is held for each step. Fair, so that a checkpoint or a close gets its turn. */
+  private record Worker(Maintenance maintenance, ReentrantLock lock) {}
+
   private final Folder folder;
   private final Preload preload;
   private final RunFiles files;
   private final Contents contents;
   private final LastingViews lasting;
-  private final Maintenance maintenance;
+  private final Commits commits;
   private final boolean readOnly;
 
-  /** Held for each step of maintenance. Fair, so that a checkpoint gets its turn. */
-  private final ReentrantLock working = new ReentrantLock(true);
+  // Locks are taken in this order: the main worker's, a helper's, and that of the commits.
+  private final Worker main;
+  private final List<Worker> workers;
 
   private final AtomicBoolean flushWanted = new AtomicBoolean();
   private final AtomicLong changes = new AtomicLong();
@@ -102,7 +113,16 @@ public final class RunStore implements OrderedStore {
       throw StoreFailures.ofAny("open " + folder, e);
     }
     this.lasting = new LastingViews(contents, limits);
-    this.maintenance = new Maintenance(folder, pool, limits, contents, files, lasting);
+    this.commits = new Commits(folder, contents, files);
+    this.workers =
+        IntStream.rangeClosed(0, MAX_HELPERS)
+            .mapToObj(
+                i ->
+                    new Maintenance(
+                        i == 0, commits, folder, pool, limits, contents, files, lasting))
+            .map(maintenance -> new Worker(maintenance, new ReentrantLock(true)))
+            .toList();
+    this.main = workers.getFirst();
   }
 
   /** Durably makes an empty store in a folder that holds none. */
@@ -180,7 +200,9 @@ public final class RunStore implements OrderedStore {
     return !isBehind();
   }
 
-  /** A heap with small buffers is small too, and cannot hold them beside such a write. */
+  /**
+   * A heap with small buffers is small too, and cannot hold them, or a pin's, beside such a write.
+   */
   @Override
   public boolean makeRoomFor(long bytes) {
     if (!contents.isHeavy(bytes)) {
@@ -188,7 +210,7 @@ public final class RunStore implements OrderedStore {
     }
     checkWritable();
     contents.endBuffer();
-    while (contents.fullBuffers() > 0 && !closed) {
+    while ((contents.fullBuffers() > 0 || main.maintenance.keepsBuffersForPins()) && !closed) {
       maintain();
     }
     return true;
@@ -234,19 +256,35 @@ public final class RunStore implements OrderedStore {
 
   /**
    * Takes one step of a flush, merge or deletion: a fraction of a millisecond, or a few syncs.
-   * Returns false if there was nothing to do. Any thread.
+   * Returns false if there was nothing to do. It also finishes what helpers have begun. Any thread.
    */
   public boolean maintain() {
     contents.prepareNextBuffer();
     if (contents.fullBuffers() == 0 && flushWanted.getAndSet(false)) {
       contents.endBuffer();
     }
-    working.lock();
-    try {
-      return work(maintenance::step);
-    } finally {
-      working.unlock();
-    }
+    return step(main, true)
+        || workers.stream().anyMatch(each -> each.maintenance.hasJob() && step(each, false));
+  }
+
+  /**
+   * As {@link #maintain}, and beside it, for one of the helpers that count from 1. It starts a
+   * merge only while the store {@link #needsHelp}.
+   */
+  public boolean help(int helper) {
+    Worker worker = workers.get(helper);
+    boolean mayStart = needsHelp();
+    return (mayStart || worker.maintenance.hasJob()) && step(worker, mayStart);
+  }
+
+  /** For tests. A flush counts too. */
+  int mergesInHand() {
+    return commits.countInHand();
+  }
+
+  /** Whether one merge at a time is not keeping up. Any thread. */
+  public boolean needsHelp() {
+    return isAwaited() || main.maintenance.flushesBehind() >= FLUSHES_BEHIND_FOR_HELP;
   }
 
   /**
@@ -254,12 +292,12 @@ public final class RunStore implements OrderedStore {
    * oldest release beside it can read. Any thread.
    */
   public void followFormatLevel(IntSupplier level) {
-    maintenance.follow(level);
+    workers.forEach(worker -> worker.maintenance.follow(level));
   }
 
   /** While the disk is short, merges free even a few deleted rows. Any thread. */
   public void setShortOfSpace(boolean isShort) {
-    maintenance.setShortOfSpace(isShort);
+    workers.forEach(worker -> worker.maintenance.setShortOfSpace(isShort));
   }
 
   /**
@@ -282,7 +320,7 @@ public final class RunStore implements OrderedStore {
     return isBehind()
         || contents.flushedBuffers() < awaitedBuffers
         || (contents.fullBuffers() > 0
-            && (maintenance.isOverdue() || contents.fill() > FLUSH_IS_URGENT_FROM));
+            && (main.maintenance.isOverdue() || contents.fill() > FLUSH_IS_URGENT_FROM));
   }
 
   /** Makes every write so far durable, and does the work for that on this thread. Any thread. */
@@ -301,20 +339,24 @@ public final class RunStore implements OrderedStore {
    * flush. Returns its files, as {@link #describe} would. Any thread.
    */
   public List<FileInfo> checkpoint(Folder target) {
-    working.lock();
+    main.lock.lock();
     try {
-      checkHealthy();
-      Manifest manifest = Manifest.of(contents.runs().levels());
-      for (RunSummary run : manifest.runs().toList()) {
-        folder.link(run.name(), target);
-      }
-      manifest.write(target, Manifest.NAME);
-      return manifest.files();
+      return commits.alone(() -> link(target));
     } catch (IOException e) {
       throw StoreFailures.of("write a checkpoint", e);
     } finally {
-      working.unlock();
+      main.lock.unlock();
     }
+  }
+
+  private List<FileInfo> link(Folder target) throws IOException {
+    checkHealthy();
+    Manifest manifest = Manifest.of(contents.runs().levels());
+    for (RunSummary run : manifest.runs().toList()) {
+      folder.link(run.name(), target);
+    }
+    manifest.write(target, Manifest.NAME);
+    return manifest.files();
   }
 
   /** The share of the full write buffers at which the writer must wait. Any thread. */
@@ -333,7 +375,7 @@ public final class RunStore implements OrderedStore {
   /** Writes what it can. Rows that are lost to a failure are still in the log. */
   @Override
   public void close() {
-    working.lock();
+    main.lock.lock();
     try {
       if (!closed && !readOnly && failure == null) {
         flush();
@@ -342,9 +384,28 @@ public final class RunStore implements OrderedStore {
       LOG.warn("The newest rows were not flushed, and will be applied again: {}", e.getMessage());
     } finally {
       closed = true;
-      maintenance.endJobs();
+      workers.forEach(RunStore::stop);
       files.closeAll();
-      working.unlock();
+      main.lock.unlock();
+    }
+  }
+
+  /** Waits for its step in progress, which is its last. */
+  private static void stop(Worker worker) {
+    worker.lock.lock();
+    try {
+      worker.maintenance.endJobs();
+    } finally {
+      worker.lock.unlock();
+    }
+  }
+
+  private boolean step(Worker worker, boolean mayStart) {
+    worker.lock.lock();
+    try {
+      return work(() -> worker.maintenance.step(mayStart));
+    } finally {
+      worker.lock.unlock();
     }
   }
 

@@ -44,10 +44,20 @@ class AgainstRocksDbTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyAnswerIsTheSame(int seed) throws RocksDBException {
+    run(seed, 0);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyAnswerIsTheSameWhileHelpersMerge(int seed) throws RocksDBException {
+    run(seed, RunStore.MAX_HELPERS);
+  }
+
+  private void run(int seed, int helpers) throws RocksDBException {
     try (Options options = new Options().setCreateIfMissing(true);
         RocksDB rocks = RocksDB.open(options, directory.toString());
         WriteOptions unlogged = new WriteOptions().setDisableWAL(true)) {
-      new Trial(seed, rocks, unlogged).run(seed % 4 * 100);
+      new Trial(seed, rocks, unlogged).run(seed % 4 * 100, helpers);
     }
   }
 
@@ -76,13 +86,14 @@ class AgainstRocksDbTest {
       store = RunStore.open(folder, pool, limits, random::nextLong);
     }
 
-    void run(int raisedAt) throws RocksDBException {
+    void run(int raisedAt, int helpers) throws RocksDBException {
       for (int step = 0; step < 300; step++) {
         level = step == raisedAt ? FormatLevel.NEWEST : level;
         store.followFormatLevel(() -> level);
         write(changes.batch());
         for (int i = random.nextInt(random.nextBoolean() ? 3 : 200); i > 0; i--) {
-          var _ = store.preload() || store.maintain();
+          int worker = helpers == 0 ? 0 : random.nextInt(helpers + 1);
+          var _ = worker > 0 ? store.help(worker) : store.preload() || store.maintain();
         }
         open(random.nextInt(6) == 0);
         compare(held.getLast());

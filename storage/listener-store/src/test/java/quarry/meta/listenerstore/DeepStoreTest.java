@@ -30,6 +30,7 @@ class DeepStoreTest {
 
   private final MemoryFolder folder = new MemoryFolder();
   private final NavigableMap<byte[], byte[]> rows = new TreeMap<>(Arrays::compareUnsigned);
+  private StoreLimits limits = LIMITS;
   private RandomGenerator random = new SplittableRandom(0);
 
   @ParameterizedTest
@@ -83,6 +84,16 @@ class DeepStoreTest {
   }
 
   @Test
+  void starvedFlushesDoNotPileUpInTheHighestLevel() throws IOException {
+    limits = new StoreLimits(8 << 10, 64 << 10, 8, 4, 0);
+    RunStore store = load(FormatLevel.NEWEST);
+    for (int step = 0; step < 300; step++) {
+      store.write(changes(0, KEYS, 100));
+      assertThat(Manifest.read(folder, Manifest.NAME).allLevels().getFirst()).hasSizeLessThan(40);
+    }
+  }
+
+  @Test
   void aFlushDoesNotWaitForTheEndOfALongMerge() {
     RunStore store = load(FormatLevel.NEWEST);
     int interrupted = 0;
@@ -121,7 +132,7 @@ class DeepStoreTest {
   }
 
   private RunStore load(int level) {
-    try (RangeWriter out = RangeWriter.open(folder, 0, LIMITS, random::nextLong)) {
+    try (RangeWriter out = RangeWriter.open(folder, 0, limits, random::nextLong)) {
       for (int number = 0; number < KEYS; number++) {
         byte[] key = key(2 * number);
         rows.put(key, key);
@@ -134,7 +145,7 @@ class DeepStoreTest {
   }
 
   private RunStore open(MemoryFolder files, int level) {
-    RunStore store = RunStore.open(files, new PagePool(1 << 20), LIMITS, random::nextLong);
+    RunStore store = RunStore.open(files, new PagePool(1 << 20), limits, random::nextLong);
     store.followFormatLevel(() -> level);
     return store;
   }

@@ -1,6 +1,7 @@
 package quarry.meta.listenerstore;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import quarry.meta.listenerstore.io.MemoryFolder;
 import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.read.LastingView;
+import quarry.meta.listenerstore.read.LayerView;
 import quarry.meta.listenerstore.run.RunSummary;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.store.Row;
@@ -57,6 +60,19 @@ class SmallHeapTest {
     assertThat(store.getFlushed(key(0))).isNull();
     assertThat(store.makeRoomFor(3 << 20)).isTrue();
     assertThat(store.getFlushed(key(0))).isNotNull();
+  }
+
+  @Test
+  void aHeavyWriteAlsoHasThePinsBuffersCopiedFirst() {
+    store.write(rows(0, 1000));
+    try (StoreView pin = store.lastingView()) {
+      store.makeRoomFor(LIMITS.bufferBytes());
+
+      try (LayerView layers = requireNonNull(((LastingView) pin).acquire())) {
+        assertThat(layers.buffers()).isEmpty();
+      }
+      assertThat(Changes.text(pin)).hasSize(1000);
+    }
   }
 
   @Test

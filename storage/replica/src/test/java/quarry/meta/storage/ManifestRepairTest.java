@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -330,6 +331,21 @@ class ManifestRepairTest {
     Files.createDirectory(file);
 
     assertRescuesEveryKey();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/torn-manifest-destroys-a-store.md",
+      withExceptions = IOException.class)
+  void soDoesAStart() throws IOException {
+    try (TestReplica voter = new TestReplica(data(), true)) {
+      voter.storage.log().compact(LAST, 0);
+    }
+    Path file = manifestIn(data());
+    Files.delete(file);
+    Files.createDirectory(file);
+
+    assertHoldsEveryKey(data());
   }
 
   /** As after release 0.5.0 has run on the folder, which keeps no spare. */

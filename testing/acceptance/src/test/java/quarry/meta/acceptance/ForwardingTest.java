@@ -74,10 +74,12 @@ class ForwardingTest {
         .isEqualTo(
             """
             list-type=%32&continuation-token=TOKEN: 200 listener
-            list%2Dtype=2&continuation-token=TOKEN: 400 proxy
+            list%2Dtype=2&continuation-token=TOKEN: 200 listener
             list-type=2&continuation-token=ENCODED: 200 listener
             list-type=2&%63ontinuation-token=TOKEN: 400 proxy
             list-type=2&continuation%2dtoken=TOKEN: 400 proxy
+            list-type=2&continuation-toke%6E=TOKEN: 400 proxy
+            list-type=2&continuation-token=&%63ontinuation%2Dtoken=TOKEN: 400 proxy
             list-type=2&continuation-token=!&continuation-token=TOKEN: 400 proxy
             list-type=2&continuation-token=&continuation-token=TOKEN: 400 proxy
             list-type=1&list-type=2&continuation-token=TOKEN: 400 listener
@@ -89,20 +91,52 @@ class ForwardingTest {
 
   @Test
   @Order(1)
-  void aJobMaySignThePort443OverHttp2() throws IOException {
+  void anyOtherParametersNameMayBeEscaped() throws IOException {
+    assertThat(python("escaped_names"))
+        .isEqualTo(
+            """
+            /top?response%2Dcontent%2dtype=a: 200 store
+            /top?%78-id=GetObject: 200 store
+            ?%76ersions=: 200 store
+            """);
+  }
+
+  /** HAProxy would drop the port 443 from the host, which not every store can make up for. */
+  @Test
+  @Order(1)
+  void aJobThatOffersBothProtocolsGetsHttp1() throws IOException {
+    assertThat(python("sign_port_443")).isEqualTo("HEAD 1.1 200\nGET 1.1 200\n");
+  }
+
+  /** The curl of Debian 12 cannot offer HTTP/2 alone. */
+  @Test
+  @Order(3)
+  void jobsMayUseHttp2AndSignThePort443() throws IOException {
+    restartProxy(text -> text.replace("alpn http/1.1,h2", "alpn h2,http/1.1"));
+
+    assertThat(python("over_http2")).isEqualTo("PUT 2 200\nHEAD 2 200\nGET 2 200\nlist 2 200\n");
     assertThat(python("sign_port_443")).isEqualTo("HEAD 2 200\nGET 2 200\n");
+  }
+
+  @Test
+  @Order(3)
+  void aSiteCanHaveTheLongerHeadsOfRelease050() throws IOException {
+    restartProxy(UnaryOperator.identity());
+    assertThat(python("long_head")).isEqualTo("400 proxy\n");
+
+    restartProxy(text -> text.replace("\nglobal", "\nglobal\n tune.bufsize 65536"));
+    assertThat(python("long_head")).isEqualTo("508 proxy\n");
+  }
+
+  private void restartProxy(UnaryOperator<String> editSite) throws IOException {
+    site.startProxy(4, editSite);
+    site.python("await_listeners", ProxySite.BUCKET);
   }
 
   @Test
   @Order(1)
   void version1NamesTheOwnerThatTheStoreDoes() throws IOException {
     assertThat(python("compare_version_1")).isEqualTo("listener quarry-meta\n");
-  }
-
-  @Test
-  @Order(1)
-  void jobsMayUseHttp2() throws IOException {
-    assertThat(python("over_http2")).isEqualTo("PUT 2 200\nHEAD 2 200\nGET 2 200\nlist 2 200\n");
   }
 
   @Test

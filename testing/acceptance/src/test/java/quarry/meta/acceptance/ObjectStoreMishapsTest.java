@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
@@ -223,6 +224,23 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
 
     awaitOnlyLiveBlobs();
     assertThat(file).doesNotExist();
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/tenants-locations.md", withExceptions = AssertionError.class)
+  void aRecordInAnotherBucketKeepsNoBlobFromBeingFreed() throws IOException {
+    store.startCollector(HOUR);
+    store.awaitCollector();
+    put("k", "data");
+    String other = bucket + "-next";
+    s3.createBucket(r -> r.bucket(other));
+    String location = ExampleStore.blobs(store.folder, bucket).getFirst();
+    client.put(other, PutOp.of("named", DATA.length, "e").location(location.getBytes(UTF_8)));
+
+    delete("k");
+    store.awaitCollector();
+
+    assertThat(ExampleStore.blobs(store.folder, bucket)).isEmpty();
   }
 
   @Test

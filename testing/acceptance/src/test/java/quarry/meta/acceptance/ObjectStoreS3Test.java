@@ -23,6 +23,7 @@ import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.CopyOp;
 import quarry.meta.client.PutOp;
@@ -467,6 +468,25 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
       assertThat(client.stat(bucket, "k").object().orElseThrow().version()).isGreaterThan(first);
     }
     awaitOnlyLiveBlobs();
+    assertThat(get("k")).isEqualTo("first");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Suspended, Enabled, 504",
+    "Enabled, Enabled, 504",
+    "Enabled, Suspended, 504",
+    "Suspended, Suspended, 200"
+  })
+  void anEqualPutUnderAKnownIdAddsNoSecondVersion(String atFirst, String atRetry, int status) {
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      s3.putBucketVersioning(r -> r.bucket(bucket).versioningConfiguration(c -> c.status(atFirst)));
+      assertThat(attempt(http, 1)).isEqualTo(200);
+      s3.putBucketVersioning(r -> r.bucket(bucket).versioningConfiguration(c -> c.status(atRetry)));
+
+      assertThat(attempt(http, 2)).isEqualTo(status);
+    }
+    assertThat(s3.listObjectVersions(r -> r.bucket(bucket)).versions()).hasSize(1);
     assertThat(get("k")).isEqualTo("first");
   }
 

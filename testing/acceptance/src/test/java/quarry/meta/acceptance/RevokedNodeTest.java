@@ -7,7 +7,9 @@ import static org.awaitility.Awaitility.await;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -224,6 +226,32 @@ class RevokedNodeTest {
                   return cluster.as("admin", "stat", "photos/k").code() == 0;
                 });
       }
+    }
+  }
+
+  /** Only so can it learn that its parent is revoked. It forwards no write meanwhile. */
+  @Test
+  void aListenerKeepsAskingASilentSeedForRevocations() throws IOException {
+    try (ServerSocket seed = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+      seed.setSoTimeout(1000);
+      cluster.kill("listener");
+      cluster.startListener(
+          Build.NEW, cluster.address("voter-1") + ",127.0.0.1:" + seed.getLocalPort());
+      cluster.awaitReady("listener");
+
+      for (int question = 0; question < 3; question++) {
+        await()
+            .atMost(MixedCluster.PATIENCE)
+            .ignoreExceptionsInstanceOf(IOException.class)
+            .until(() -> firstBytesAt(seed).equals("QREV?"));
+      }
+    }
+  }
+
+  private static String firstBytesAt(ServerSocket seed) throws IOException {
+    try (Socket caller = seed.accept()) {
+      caller.setSoTimeout(5000);
+      return new String(caller.getInputStream().readNBytes(5), StandardCharsets.US_ASCII);
     }
   }
 

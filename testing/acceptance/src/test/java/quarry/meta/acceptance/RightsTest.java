@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,16 +24,21 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.acceptance.RightsTable.Caller;
 import quarry.meta.acceptance.RightsTable.Row;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.client.ChangeStream;
 import quarry.meta.client.CompleteOp;
+import quarry.meta.client.Cursor;
+import quarry.meta.client.DeleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
 import quarry.meta.client.Upload;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.BucketRecord;
+import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.Reply;
@@ -253,8 +259,7 @@ class RightsTest {
 
   @Test
   void anothersPinShowsATenantNoMoreAndItsOwnTellsNothingOfTheWhole() throws Exception {
-    String opened = cluster.post("open-pin", "{}", cluster.token("reader")).body();
-    String pin = "{\"pin\": " + new JsonMapper().readTree(opened).get("pin") + "}";
+    String pin = "{\"pin\": " + openPin("reader") + "}";
     for (String operation : List.of("scan", "list-buckets")) {
       assertThat(cluster.post(operation, pin, cluster.token("limited-reader")).body())
           .contains(VISIBLE)
@@ -266,6 +271,78 @@ class RightsTest {
       assertThat(snapshot.estimatedObjects()).isZero();
       assertThat(snapshot.digest()).isEmpty();
     }
+  }
+
+  @Test
+  void aTenantClosesOnlyItsOwnPins() throws Exception {
+    for (String owner : List.of("reader", "limited-writer", "limited-reader")) {
+      String pin = "{\"pin\": " + openPin(owner) + "}";
+
+      assertThat(cluster.post("close-pin", pin, cluster.token("limited-reader")).statusCode())
+          .isEqualTo(200);
+
+      assertThat(cluster.post("scan", pin, cluster.token(owner)).statusCode())
+          .as(owner)
+          .isEqualTo(owner.equals("limited-reader") ? 410 : 200);
+      cluster.post("close-pin", pin, cluster.token("reader"));
+      assertThat(cluster.post("scan", pin, cluster.token(owner)).statusCode()).isEqualTo(410);
+    }
+  }
+
+  @Test
+  void anothersPinShowsNoDeletedBucketToTheTenantThatGetsItsName() throws Exception {
+    cluster.credentials("add", "former", "--role=read", "--bucket=handed-on");
+    cluster.credentials("add", "heir", "--role=read", "--bucket=handed-on", "--bucket=shared");
+    try (QuarryClient admin = cluster.client("admin")) {
+      admin.createBucket("handed-on");
+      admin.put("handed-on", PutOp.of("secret", 1, "e"));
+      String pin = "{\"pin\": " + openPin("former");
+      String list = pin + ", \"bucket\": \"handed-on\"}";
+      admin.delete("handed-on", DeleteOp.of("secret"));
+      admin.deleteBucket("handed-on");
+      admin.createBucket("handed-on");
+      String later = "{\"pin\": " + openPin("former") + "}";
+
+      String heir = cluster.token("heir");
+      assertThat(cluster.post("list", list, heir).body()).contains("PinLost");
+      assertThat(cluster.post("scan", pin + "}", heir).body()).contains("PinLost");
+      assertThat(cluster.post("list", pin + ", \"bucket\": \"shared\"}", heir).body())
+          .contains("of-shared");
+      assertThat(cluster.post("scan", later, heir).body()).contains("of-shared");
+      for (String rightful : List.of("former", "reader")) {
+        assertThat(cluster.post("list", list, cluster.token(rightful)).body()).contains("secret");
+      }
+      admin.deleteBucket("handed-on");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "docs/reference/known-issues.md", withExceptions = AssertionError.class)
+  void norDoTheChanges() throws Exception {
+    cluster.credentials("add", "later-heir", "--role=read", "--bucket=passed-on");
+    try (QuarryClient admin = cluster.client("admin");
+        QuarryClient heir = cluster.client("later-heir")) {
+      admin.createBucket("passed-on");
+      Cursor start = admin.cursor();
+      admin.put("passed-on", PutOp.of("secret", 1, "e"));
+      admin.delete("passed-on", DeleteOp.of("secret"));
+      admin.deleteBucket("passed-on");
+      admin.createBucket("passed-on");
+
+      ChangeStream stream = heir.changesAfter(start);
+      List<ChangeEntry> seen = new ArrayList<>();
+      for (long end = admin.readIndex(); stream.cursor().index() < end; ) {
+        seen.addAll(stream.next(Duration.ofSeconds(1)));
+      }
+      admin.deleteBucket("passed-on");
+
+      assertThat(seen.toString()).doesNotContain("secret");
+    }
+  }
+
+  private String openPin(String credential) throws Exception {
+    String opened = cluster.post("open-pin", "{}", cluster.token(credential)).body();
+    return new JsonMapper().readTree(opened).get("pin").toString();
   }
 
   @ParameterizedTest

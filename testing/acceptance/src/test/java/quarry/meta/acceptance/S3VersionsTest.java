@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectVersion;
 import quarry.meta.client.VersionListPage;
@@ -112,6 +113,18 @@ class S3VersionsTest extends ExampleStoreFixture {
     assertThat(copied.versionId()).isNull();
     assertThat(s3.headObject(r -> r.bucket(other).key("c")).contentLength())
         .isEqualTo((5 << 20) + 4);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/versions-in-the-tools.md", withExceptions = AssertionError.class)
+  void aHeadsMissNamesTheMarkerThatHidesItsKey() {
+    setStatus(s3, BucketVersioningStatus.ENABLED);
+    put("k", "data");
+    delete("k");
+
+    SdkHttpResponse refusal = refusalOf(() -> s3.headObject(r -> r.bucket(bucket).key("k")));
+
+    assertThat(refusal.firstMatchingHeader("x-amz-delete-marker")).hasValue("true");
   }
 
   @Test

@@ -105,15 +105,19 @@ final class SecureCluster implements AutoCloseable {
     if (Holder.isVoterId(node)) {
       spawn(node, build, "node", "--config", folder(node).resolve("node.json"));
     } else {
-      spawn(
-          node,
-          build,
-          "listener",
-          "--credentials=" + listenerCopy(),
-          "--seeds=" + seeds(),
-          "--listen=" + listener(),
-          "--data-dir=" + dataOf(node));
+      startListener(build, seeds());
     }
+  }
+
+  void startListener(Build build, String seeds) throws IOException {
+    spawn(
+        "listener",
+        build,
+        "listener",
+        "--credentials=" + listenerCopy(),
+        "--seeds=" + seeds,
+        "--listen=" + listener(),
+        "--data-dir=" + dataOf("listener"));
   }
 
   void kill(String node) {

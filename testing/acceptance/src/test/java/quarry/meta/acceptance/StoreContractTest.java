@@ -45,10 +45,10 @@ class StoreContractTest {
   @Test
   void deletingAnOldVersionHidesNoObject() throws IOException {
     assertThat(python("delete_old_versions"))
-        .isEqualTo("400 204\n['pruned'] [(200, 200), (404, 404)]\n");
+        .isEqualTo("400 204\n['pruned', 'undeleted'] [(200, 200), (404, 404), (200, 200)]\n");
 
     assertThat(site.prove(ProxySite.BUCKET + "-versions")).endsWith("0\n");
-    assertThat(python("list_versions")).isEqualTo("['hidden', 'pruned'] ['hidden']\n");
+    assertThat(python("list_versions")).isEqualTo("['hidden', 'pruned', 'undeleted'] ['hidden']\n");
   }
 
   @Test

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.CompleteOp;
 import quarry.meta.client.CopyOp;
@@ -196,6 +197,20 @@ class VersionTransferTest {
     assertThat(importFile(0, file, "--bucket", "later").get("written").asInt()).isOne();
 
     assertThat(versionsOf(client, "later"))
+        .extracting(ObjectRecord::getEtag)
+        .containsExactly("new", "old");
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/versions-in-the-tools.md", withExceptions = AssertionError.class)
+  void aLatestRowThatWasImportedAloneLeavesRoomForOlderOnes() throws IOException {
+    cli.ok("mb", "alone", "--versioning", "enabled");
+    String latest = "k,2,new,2001,b,true,false";
+    importFile(0, csv(List.of(latest)), "--bucket", "alone");
+
+    importFile(0, csv(List.of(latest, "k,1,old,1001,a,false,false")), "--bucket", "alone");
+
+    assertThat(versionsOf(client, "alone"))
         .extracting(ObjectRecord::getEtag)
         .containsExactly("new", "old");
   }

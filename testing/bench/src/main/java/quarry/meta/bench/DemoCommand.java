@@ -20,7 +20,7 @@ import quarry.meta.launcher.LocalCluster;
 @Command(
     name = "demo",
     description = {
-      "Run the main job on a temporary local cluster, in about a minute (longer on 2 cores).",
+      "Show a temporary local cluster at work, in about a minute (longer on 2 cores).",
       "Starts 5 voters, 3 listeners and Ledgerview, loads a million keys, reads and writes while"
           + " killing the leader, and checks every answer and Ledgerview's totals."
     })

@@ -65,6 +65,8 @@ public final class TrainCommand implements Callable<Integer> {
           throw new IOException("the cluster gave wrong answers. Its logs and data are in " + dir);
         }
       }
+      out.println(
+          "Training overloads small machines and stops a node, so failures above are fine.");
       cluster.process(LocalCluster.LEDGERVIEW).kill();
       for (var node : RECORDED.entrySet()) {
         // Writing the recording may take longer than a stop is otherwise given.

@@ -82,6 +82,37 @@ class FirstElectionTest {
     trustAfterManyStarts(40, false, 100);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/many-restarts-defeat-trust-disk.md",
+      withExceptions = AssertionError.class)
+  void soCanOneIfEachOfThoseStartsHeardALeader() {
+    Story story = new Story(1, Setup.plain(3, 0), FormatLevel.FIRST);
+    Machine restarted = story.followers().getFirst();
+    Machine emptied = story.followers().getLast();
+    restarted.cutPower();
+    hearLeaderAndKill(story, restarted);
+    long before = story.committed();
+    restarted.start();
+    stepUntil(story, () -> story.committed() > before);
+    restarted.cutPower();
+    hearLeaderAndKill(story, restarted);
+    story.cluster.stopForUpgrade();
+    story.cluster.voters().forEach(Machine::cutPower);
+    emptied.disk().wipe();
+
+    story.cluster.voters().forEach(voter -> voter.start(true));
+
+    story.write();
+  }
+
+  /** The leader gets no answer, so it names none of these starts. */
+  private static void hearLeaderAndKill(Story story, Machine machine) {
+    story.cluster.voters().forEach(other -> story.cut(machine, other));
+    startAndKill(story, machine, 20);
+    story.heal();
+  }
+
   private static void trustAfterManyStarts(int startsBefore, boolean logsNaming, int startsAfter) {
     Story story = new Story(1, Setup.plain(3, 0), FormatLevel.FIRST);
     Machine restarted = story.followers().getFirst();

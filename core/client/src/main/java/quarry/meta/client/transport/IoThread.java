@@ -338,6 +338,17 @@ final class IoThread implements ReadTurn.Lane {
     }
   }
 
+  /** Surveys until it is closed, though polls begin only with the first call. Any thread. */
+  void keepSurveying() {
+    try {
+      survey.run();
+    } finally {
+      if (!closed) {
+        var unused = loop.schedule(this::keepSurveying, NettyNetwork.SURVEY_NANOS, NANOSECONDS);
+      }
+    }
+  }
+
   private void stopTimer() {
     if (timer != null) {
       timer.cancel(false);

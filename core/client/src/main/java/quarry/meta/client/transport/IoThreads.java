@@ -51,6 +51,9 @@ public final class IoThreads implements AutoCloseable {
             .map(loop -> new IoThread(loop, options, identity, targets, survey, capacity))
             .toArray(IoThread[]::new);
     watchdog = new Watchdog(List.of(lanes));
+    if (tls instanceof NodeTrust trust && trust.guardsOtherLinks()) {
+      lanes[0].keepSurveying();
+    }
   }
 
   public ClusterIdentity identity() {

@@ -21,7 +21,7 @@ import quarry.meta.protocol.wire.Reply;
  * behind the tasks already queued: at once for a lone caller, and in large writes under load.
  */
 final class NettyNetwork implements Network {
-  private static final long SURVEY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long SURVEY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** No call waits for the survey, so it can outlast a busy node's queue of handshakes. */
   private static final long SURVEY_PATIENCE_MS = 10_000;

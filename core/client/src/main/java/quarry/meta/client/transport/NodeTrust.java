@@ -17,4 +17,12 @@ public interface NodeTrust extends Supplier<SslContext> {
 
   /** Takes up what has been copied into the credential folder. May block. */
   void reread();
+
+  /**
+   * Whether links other than the client's go by these revocations, as a node's do. The client must
+   * then ask for new ones even while it has no calls.
+   */
+  default boolean guardsOtherLinks() {
+    return false;
+  }
 }

@@ -14,9 +14,6 @@ final class ChainMember {
   /** A copy is slow if it gets under half of the usual rate in two such periods in a row. */
   private static final long PERIOD_NANOS = SECONDS.toNanos(2);
 
-  /** What it may take to find another source, and for that to make a checkpoint. */
-  private static final long FRESH_START_SECONDS = 30;
-
   /** A copy that will end so soon gains nothing by a move. */
   private static final long NEARLY_DONE_SECONDS = 5;
 
@@ -93,7 +90,12 @@ final class ChainMember {
     OTHER
   }
 
-  Blame judge(Download download, boolean isSourceAhead, long now) {
+  /**
+   * Judges once in each period.
+   *
+   * @param keepsCheckpoint whether the listener would not take another, as {@link Stake} decides
+   */
+  Blame judge(Download download, boolean isSourceAhead, boolean keepsCheckpoint, long now) {
     if (now - periodStartNanos < PERIOD_NANOS) {
       return Blame.NOBODY;
     }
@@ -121,8 +123,10 @@ final class ChainMember {
       blamed += isLinkSlow ? 1 : 0;
       return Blame.OTHER;
     }
-    double afresh = (double) download.totalBytes() / usual + FRESH_START_SECONDS;
-    boolean gains = isSourceAhead ? !hasGivenWay : download.missingBytes() > rate * afresh;
+    boolean gains =
+        isSourceAhead
+            ? !hasGivenWay
+            : Stake.isOutrun(download, rate, usual) && (download.isFromRelay() || !keepsCheckpoint);
     // A source that sends nothing may be restarting, and is waited for by other rules.
     if (!isLinkSlow || gained == 0 || !gains) {
       return Blame.NOBODY;

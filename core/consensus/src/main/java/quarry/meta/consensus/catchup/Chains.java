@@ -3,6 +3,7 @@ package quarry.meta.consensus.catchup;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import quarry.meta.consensus.wire.CopyInfo;
 import quarry.meta.consensus.wire.NodeInfo;
 
@@ -50,11 +51,7 @@ final class Chains {
    */
   static List<NodeInfo> ahead(List<NodeInfo> others, String id, CopyInfo own, long atLeastIndex) {
     Turn turn = new Turn(own.getTicket(), id);
-    int chain = chainOf(id);
-    List<NodeInfo> earlier =
-        others.stream()
-            .filter(node -> Turn.of(node).isAheadOf(turn) && chainOf(node.getId()) == chain)
-            .toList();
+    List<NodeInfo> earlier = earlier(others, turn).toList();
     long passing =
         earlier.stream()
             .map(NodeInfo::getCopy)
@@ -63,14 +60,27 @@ final class Chains {
             .max()
             .orElse(Long.MAX_VALUE);
     List<NodeInfo> nearest =
-        earlier.stream()
-            .filter(node -> willSuit(node.getCopy(), passing, atLeastIndex))
-            .sorted(BY_TURN.reversed())
-            .limit(CANDIDATES)
-            .toList();
+        nearest(
+            earlier.stream()
+                .filter(node -> willSuit(node.getCopy(), passing, atLeastIndex))
+                .toList(),
+            turn);
     return isCrowded(others) || nearest.stream().anyMatch(node -> hasSameCheckpoint(node, own))
         ? nearest
         : List.of();
+  }
+
+  /**
+   * Returns the few of these nodes that are just ahead in a listener's chain, the nearest first.
+   */
+  static List<NodeInfo> nearest(List<NodeInfo> nodes, Turn turn) {
+    return earlier(nodes, turn).sorted(BY_TURN.reversed()).limit(CANDIDATES).toList();
+  }
+
+  private static Stream<NodeInfo> earlier(List<NodeInfo> nodes, Turn turn) {
+    int chain = chainOf(turn.id());
+    return nodes.stream()
+        .filter(node -> Turn.of(node).isAheadOf(turn) && chainOf(node.getId()) == chain);
   }
 
   static boolean hasSameCheckpoint(NodeInfo node, CopyInfo own) {

@@ -91,6 +91,9 @@ public final class CheckpointReceiver {
   /** Outlasts a source, since the next may have the same checkpoint. */
   private @Nullable Download download;
 
+  /** Goes with a listener's download. */
+  private @Nullable Stake stake;
+
   private final boolean takesRuns;
 
   /** Where the checkpoint stands that is being installed. */
@@ -214,6 +217,8 @@ public final class CheckpointReceiver {
         && !asked.isAhead()
         && picker.brokeOff(from, active.manifest().getId(), active.missingBytes())) {
       leaveSource(now);
+    } else if (keepsCheckpoint(now) && picker.hasOtherHolder(owner.directory(), describe(), from)) {
+      leaveSource(now);
     } else {
       timeouts.excuse(now);
       setDownload(null);
@@ -299,6 +304,13 @@ public final class CheckpointReceiver {
       timeouts.excuse(now);
       setDownload(null);
     }
+    if (stake != null && stake.isDue(now)) {
+      List<NodeInfo> nodes = owner.directory();
+      stake.look(picker.trusted(nodes), Chains.usualBytesPerSecond(nodes), now);
+    }
+    if (keepsCheckpoint(now)) {
+      spoolHeldNanos = now;
+    }
     Download active = active();
     if (active != null) {
       spoolHeldNanos = now;
@@ -315,10 +327,16 @@ public final class CheckpointReceiver {
     return nextActionNanos;
   }
 
+  private boolean keepsCheckpoint(long now) {
+    return stake != null && stake.isWorthKeeping(now);
+  }
+
   private void leaveIfSlow(Download active, long now) {
     SourcePicker.Choice asked = Objects.requireNonNull(source);
     ChainMember.Blame blame =
-        takesRuns ? member.judge(active, asked.isAhead(), now) : ChainMember.Blame.NOBODY;
+        takesRuns
+            ? member.judge(active, asked.isAhead(), keepsCheckpoint(now), now)
+            : ChainMember.Blame.NOBODY;
     if (blame != ChainMember.Blame.NOBODY) {
       LOG.info("{} leaves {}, since its copy is slow", settings.self().id(), active.sourceId());
       if (blame == ChainMember.Blame.SOURCE) {
@@ -358,9 +376,12 @@ public final class CheckpointReceiver {
     if (source == null) {
       trimSpool(now);
       long atLeastIndex = host.log().base().getIndex();
+      List<NodeInfo> nodes = owner.directory();
+      CopyInfo own = describe();
       source =
-          picker.pick(
-              owner.directory(), owner.parent(), describe(), atLeastIndex, now - placedNanos, now);
+          keepsCheckpoint(now) && picker.hasOtherHolder(nodes, own, null)
+              ? picker.pickHolder(nodes, own, now)
+              : picker.pick(nodes, owner.parent(), own, atLeastIndex, now - placedNanos, now);
       timeouts.onChosen(now);
     }
     nextActionNanos = now + (active() == null ? PICK_INTERVAL_NANOS : REPEAT_NANOS);
@@ -490,6 +511,7 @@ public final class CheckpointReceiver {
 
   private void setDownload(@Nullable Download next) {
     download = next;
+    stake = next == null || !takesRuns ? null : new Stake(next, host.clock().nanos());
     offered.passOn(next);
   }
 

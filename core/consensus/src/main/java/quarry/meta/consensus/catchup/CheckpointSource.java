@@ -52,6 +52,7 @@ public final class CheckpointSource {
   private final BulkLane lane;
   private final OfferedCheckpoints checkpoints;
   private final RunsOnDemand runs;
+  private final long hesitationNanos;
 
   /** The one served longest ago comes first. */
   private final LinkedHashMap<String, Place> places = new LinkedHashMap<>();
@@ -72,6 +73,7 @@ public final class CheckpointSource {
     CatchUpLimits.check(settings.batchBytes());
     this.backgroundRate = backgroundRate;
     this.host = host;
+    this.hesitationNanos = settings.pace().isPositive() ? Sparing.CROWD_SHOWS_NANOS : 0;
     this.progress = progress;
     this.voters = voters;
     this.lane = new BulkLane(host.transport());
@@ -183,7 +185,7 @@ public final class CheckpointSource {
 
   public void onRequest(Peer from, boolean fromVoter, CheckpointRequest request) {
     long now = host.clock().nanos();
-    Place place = places.getOrDefault(from.id(), new Place(from, fromVoter));
+    Place place = places.getOrDefault(from.id(), new Place(from, fromVoter, now));
     place.onRequest(request, now);
     if (!places.containsKey(from.id()) && !admit(place, now)) {
       refuse(place);
@@ -306,6 +308,7 @@ public final class CheckpointSource {
       refuse(place);
     } else if (!progress.needsCheckpoint()
         && !isSpared
+        && now - place.firstNanos >= hesitationNanos
         && place.request.getAtLeast().getIndex() <= progress.appliedIndex()) {
       if (converts) {
         runs.demand(now);

@@ -15,6 +15,7 @@ final class Place {
 
   final Peer receiver;
   final boolean voter;
+  final long firstNanos;
   final Deque<ChunkRequest> wanted = new ArrayDeque<>();
   CheckpointRequest request = CheckpointRequest.getDefaultInstance();
   boolean isAnswered;
@@ -33,7 +34,8 @@ final class Place {
    */
   boolean isParked;
 
-  Place(Peer receiver, boolean voter) {
+  Place(Peer receiver, boolean voter, long now) {
+    this.firstNanos = now;
     this.receiver = receiver;
     this.voter = voter;
   }

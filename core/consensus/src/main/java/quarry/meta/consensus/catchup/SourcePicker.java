@@ -245,12 +245,48 @@ final class SourcePicker {
         : pickAny(directory, parent, own, atLeastIndex, ahead.isEmpty(), now);
   }
 
+  /** Whether a trusted node, other than the one named, shows some of this node's checkpoint. */
+  boolean hasOtherHolder(List<NodeInfo> directory, CopyInfo own, @Nullable Peer besides) {
+    return trusted(directory).stream()
+        .filter(node -> besides == null || !node.getId().equals(besides.id()))
+        .anyMatch(node -> Chains.hasSameCheckpoint(node, own));
+  }
+
+  /**
+   * Returns whom to ask for the rest of this node's checkpoint, if anybody. Some node that has it
+   * always has a place, since each member brings one.
+   */
+  @Nullable Choice pickHolder(List<NodeInfo> directory, CopyInfo own, long now) {
+    failedNanos.values().removeIf(nanos -> now - nanos > AVOID_NANOS);
+    Chains.Turn turn = new Chains.Turn(own.getTicket(), selfId);
+    List<NodeInfo> holders =
+        trusted(directory).stream().filter(node -> Chains.hasSameCheckpoint(node, own)).toList();
+    List<NodeInfo> whole = holders.stream().filter(node -> !node.getCatchingUp()).toList();
+    NodeInfo chosen = anyOf(whole.stream().filter(SourcePicker::isOffering).toList());
+    if (chosen == null) {
+      chosen = Chains.nearest(holders, turn).stream().filter(this::mayAsk).findFirst().orElse(null);
+    }
+    if (chosen == null) {
+      chosen =
+          anyOf(
+              holders.stream()
+                  .filter(SourcePicker::isOffering)
+                  .filter(
+                      node ->
+                          node.getCopy().getHeldBytes() > own.getHeldBytes()
+                              || Chains.Turn.of(node).isAheadOf(turn))
+                  .toList());
+    }
+    chosen = chosen == null ? anyOf(whole) : chosen;
+    return chosen == null ? null : choose(chosen, own, true, false);
+  }
+
   /** The members of this node's chain that it would ask. */
   List<NodeInfo> ahead(List<NodeInfo> directory, CopyInfo own, long atLeastIndex) {
     return Chains.ahead(trusted(directory), selfId, own, atLeastIndex);
   }
 
-  private List<NodeInfo> trusted(List<NodeInfo> directory) {
+  List<NodeInfo> trusted(List<NodeInfo> directory) {
     return directory.stream()
         .filter(node -> !node.getId().equals(selfId) && !faults.containsKey(node.getId()))
         .filter(node -> !passedOver.contains(node.getId()))

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.consensus.ApplyBacklog;
+import quarry.meta.consensus.LocalProgress;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.wire.Feed;
 import quarry.meta.consensus.wire.FeedRefusal;
@@ -36,6 +37,9 @@ final class Uplink {
 
   /** For each level of depth, so that the highest node moves first. Longer than an election. */
   private static final long UNANSWERED_NANOS = SECONDS.toNanos(1);
+
+  /** At the peak rate, a listener with so many to apply is past its lag limit. */
+  private static final int REPLAYING_ENTRIES = 1000;
 
   /** Why another parent is wanted. */
   private enum Motive {
@@ -260,9 +264,15 @@ final class Uplink {
    */
   private Follow.Builder demand() {
     Follow.Builder follow = follow();
+    LocalProgress progress = node.progress();
+    // Or a crowd that is filling would push the listeners that serve below itself.
+    if (progress.needsCheckpoint()
+        || progress.commitIndex() - progress.appliedIndex() > REPLAYING_ENTRIES) {
+      follow.setSubtreeSize(1);
+    }
     ParentLink link = parent;
     if (link == null) {
-      follow.setMayCopy(!node.progress().needsCheckpoint());
+      follow.setMayCopy(!progress.needsCheckpoint());
     } else {
       follow.setMinCommitIndex(judge.expectedIndex());
       if (motive == Motive.SLOW) {
@@ -276,7 +286,12 @@ final class Uplink {
     return follow;
   }
 
+  /** A listener that is copying is no better a parent for one that could be answering reads. */
   private boolean suits(NodeInfo candidate) {
+    boolean hasChoice = motive == Motive.BETTER || motive == Motive.SLOW;
+    if (hasChoice && candidate.getCatchingUp() && !node.progress().needsCheckpoint()) {
+      return false;
+    }
     return motive != Motive.BETTER || requireNonNull(wish).suits().test(candidate);
   }
 

@@ -13,6 +13,7 @@ import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.catchup.CheckpointReceiver;
 import quarry.meta.consensus.catchup.CheckpointSource;
+import quarry.meta.consensus.catchup.Sparing;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.relay.RelayTree;
 import quarry.meta.consensus.voters.KnownVoters;
@@ -36,6 +37,7 @@ final class CatchUp {
   private final CheckpointSource source;
   private final RelayTree tree;
   private final ReadChecks checks;
+  private final Sparing sparing;
 
   /** Present from when the replica finds that it needs a checkpoint until one is installed. */
   private @Nullable CheckpointReceiver receiver;
@@ -60,6 +62,7 @@ final class CatchUp {
     this.source = source;
     this.tree = tree;
     this.checks = checks;
+    this.sparing = new Sparing(tree::directory, host.clock().nanos());
   }
 
   CheckpointSource source() {
@@ -86,7 +89,9 @@ final class CatchUp {
     }
     // It would fall behind, and so would the whole chain that it fed. The voters can send instead.
     source.setSpared(
-        tree.isSmallAndBusy() && checks.unansweredNanos(now) < settings.maxLag().toNanos());
+        settings.pace().isPositive()
+            && (sparing.isCrowded(now) || tree.isSmallAndBusy())
+            && checks.unansweredNanos(now) < Sparing.VOTERS_GONE_NANOS);
     long receiverAt = receiver == null ? Long.MAX_VALUE : receiver.poll(now);
     return Math.min(receiverAt, source.poll(now));
   }

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.Request;
 
 /**
  * Views held open for callers. They keep old rows on disk, so they are bounded in number, in time,
@@ -61,6 +62,11 @@ public final class Pins {
       this.usedNanos = nowNanos;
     }
 
+    /** Whether the caller is a tenant that did not open it. */
+    boolean isForeignTo(Request request) {
+      return request.getCallerBucketsCount() > 0 && !owner.equals(request.getCallerKeyId());
+    }
+
     boolean isExpired(long nowNanos) {
       return nowNanos - usedNanos > leaseNanos
           || nowNanos - openedNanos > MAX_AGE.toNanos()
@@ -71,6 +77,7 @@ public final class Pins {
   private final Map<Long, Held> pins = new HashMap<>();
   private final Map<String, Integer> countsByOwner = new HashMap<>();
   private final PinCosts costs = new PinCosts();
+  private final DeletedBuckets deletedBuckets = new DeletedBuckets();
   private final LongSupplier nanoClock;
   private final LongSupplier random;
   private final int maxPins;
@@ -140,6 +147,25 @@ public final class Pins {
     return held.view;
   }
 
+  /**
+   * The same, for a caller. Rights go by a bucket's name, so a tenant may not read through
+   * another's pin what has been deleted since: the name may have been another tenant's then.
+   */
+  synchronized @Nullable NamespaceView acquire(long id, Request read) {
+    Held held = pins.get(id);
+    return held != null && held.isForeignTo(read) && deletedBuckets.mayShow(held.view.index(), read)
+        ? null
+        : acquire(id);
+  }
+
+  /** A tenant releases only its own pins, and does not learn whether another's exists. */
+  synchronized void release(long id, Request close) {
+    Held held = pins.get(id);
+    if (held != null && !held.isForeignTo(close)) {
+      release(id);
+    }
+  }
+
   /** Notes that the pin's reader knows that records may share blobs. */
   synchronized void allowObjectModel(long id) {
     Held held = pins.get(id);
@@ -185,11 +211,12 @@ public final class Pins {
    */
   public synchronized void onApplied(List<Replacement> replacements) {
     replacedRows += replacements.size();
-    if (!pins.isEmpty()) {
-      for (Replacement replacement : replacements) {
-        if (replacement.key()[0] == Keys.OBJECT) {
-          costs.onReplaced(replacement);
-        }
+    for (Replacement replacement : replacements) {
+      byte table = replacement.key()[0];
+      if (table == Keys.OBJECT && !pins.isEmpty()) {
+        costs.onReplaced(replacement);
+      } else if (table == Keys.BUCKET && replacement.successorBytes() == 0) {
+        deletedBuckets.add(replacement.index(), Keys.bucketOf(replacement.key()).toStringUtf8());
       }
     }
   }

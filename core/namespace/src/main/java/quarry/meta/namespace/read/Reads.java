@@ -58,7 +58,7 @@ public final class Reads {
   }
 
   private Reply read(Request request, long pinId) {
-    NamespaceView view = pinId == 0 ? newestView(request) : pins.acquire(pinId);
+    NamespaceView view = pinId == 0 ? newestView(request) : pins.acquire(pinId, request);
     if (view == null) {
       return pinId == 0 ? CLOSED : PIN_LOST;
     }
@@ -118,7 +118,7 @@ public final class Reads {
       case OPEN_PIN -> new OpenPinRead(request, pins, state.store());
       case CLOSE_PIN ->
           context -> {
-            pins.release(request.getClosePin().getPinId());
+            pins.release(request.getClosePin().getPinId(), request);
             return Replies.ok(context.index());
           };
       case READ_INDEX -> context -> readIndex(context.view(), request.getReadIndex());

@@ -112,7 +112,8 @@ final class Decider {
     return (earlier == null || earlier.outcome().error() == ErrorCode.OK)
         && now.succeeds()
         && now.txn().onlyRepeats()
-        && !WriteConditions.areIn(request.getWrite());
+        && (!WriteConditions.areIn(request.getWrite())
+            || WriteConditions.isRenewal(request.getWrite()));
   }
 
   private Draft.Result repeat(PendingWrite attempt, LoggedOutcome earlier) throws WriteRefusal {

@@ -34,6 +34,16 @@ public final class Budget {
     return connection;
   }
 
+  /**
+   * Gives out no more than about these bytes in all, until the next call. What is held stays, and a
+   * write's outcome is still sent. A caller that goes short is told to try again.
+   */
+  public void limitTo(long bytes) {
+    double share = Math.min(1, (double) bytes / limits.bytes());
+    requests.limitTo(share);
+    replies.limitTo(share);
+  }
+
   public BudgetLimits limits() {
     return limits;
   }

@@ -36,15 +36,31 @@ final class Pool {
   /** What the connections of each credential have drawn. None is zero. */
   private final Map<String, Long> byCredential = new HashMap<>();
 
+  /** The capacity, or less while the heap is needed for something else. */
+  private long available;
+
   private long used;
   private long denials;
 
   Pool(long capacity) {
     this.capacity = capacity;
+    this.available = capacity;
   }
 
+  /** On an idle node. */
   long ceiling(Priority priority) {
     return capacity / 16 * priority.sixteenths;
+  }
+
+  private long ceilingNow(Priority priority) {
+    return (priority == Priority.ESSENTIAL ? capacity : available) / 16 * priority.sixteenths;
+  }
+
+  /** Holders of more than is left count as in the way, so that slow ones are closed. */
+  synchronized void limitTo(double share) {
+    available = (long) (capacity * share);
+    denials += used > available ? 1 : 0;
+    wakeFirst();
   }
 
   /** A connection that holds more than this is a large holder. */
@@ -70,7 +86,7 @@ final class Pool {
   }
 
   synchronized boolean take(long bytes, Priority priority) {
-    boolean fits = used + bytes <= ceiling(priority);
+    boolean fits = used + bytes <= ceilingNow(priority);
     used += fits ? bytes : 0;
     denials += fits ? 0 : 1;
     return fits;
@@ -129,7 +145,7 @@ final class Pool {
   private void wakeFirst() {
     if (!line.isEmpty()) {
       Map.Entry<Runnable, Long> first = first();
-      if (used + first.getValue() <= ceiling(Priority.LARGE)) {
+      if (used + first.getValue() <= ceilingNow(Priority.LARGE)) {
         first.getKey().run();
       }
     }

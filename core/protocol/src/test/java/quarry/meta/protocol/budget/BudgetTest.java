@@ -64,6 +64,24 @@ class BudgetTest {
   }
 
   @Test
+  void aCutBudgetServesSmallCallersAndOutcomesAndLargeOnesOnceItIsWholeAgain() {
+    budget.limitTo(3 * MIB);
+    Caller caller = new Caller("a");
+
+    caller.read();
+    assertThat(building).isEmpty();
+    assertThat(caller.connection.requests.take(8 * MIB)).isFalse();
+    assertThat(caller.connection.refusal(8 * MIB).getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(caller.connection.requests.take(MIB)).isTrue();
+    assertThat(new Caller("b").connection.replies.takeEssential(2 * MIB)).isTrue();
+
+    budget.limitTo(Long.MAX_VALUE);
+    runTasks();
+    assertThat(building).hasSize(1);
+    assertThat(caller.connection.requests.take(8 * MIB)).isTrue();
+  }
+
+  @Test
   void aConnectionThatAlwaysHasAPollWaitingGivesBackWhatABurstDrew() {
     Account polling = new Caller("a").connection.requests;
     assertThat(polling.take(100)).isTrue();

@@ -49,6 +49,7 @@ record SqliteFile(Path path, int pageBytes, WalRepair.Disk disk) {
   }
 
   DatabaseLink connectWriter() throws SQLException {
+    requireFolder();
     try {
       return connectToStoredLog();
     } catch (LogNotStored e) {
@@ -110,10 +111,19 @@ record SqliteFile(Path path, int pageBytes, WalRepair.Disk disk) {
   }
 
   DatabaseLink connectReader() throws SQLException {
+    requireFolder();
     if (!mayExist()) {
       throw new SQLException("no such database; `ledgerview run` creates one");
     }
     return new Reader(connectReadOnly());
+  }
+
+  /** A mirror never creates the folder, since it may be on a volume that is not mounted yet. */
+  private void requireFolder() throws SQLException {
+    Path folder = path.toAbsolutePath().getParent();
+    if (folder != null && Files.notExists(folder)) {
+      throw new SQLException("its folder does not exist; create it, or mount its volume");
+    }
   }
 
   private Connection connectReadOnly() throws SQLException {

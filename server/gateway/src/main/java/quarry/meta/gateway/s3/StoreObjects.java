@@ -15,10 +15,12 @@ import quarry.meta.gateway.http.Response;
 import quarry.meta.gateway.http.UploadIds;
 import quarry.meta.protocol.RecordTests;
 import quarry.meta.protocol.StorageClasses;
+import quarry.meta.protocol.WriteConditions;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Copy;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.ListParts;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
@@ -220,7 +222,7 @@ final class StoreObjects {
         reply.getError() != ErrorCode.OUTCOME_UNKNOWN || etag.get().isEmpty()
             ? null
             : write.hasPut()
-                ? repeat(write.getPut(), etag.get())
+                ? repeat(asked.getWrite(), etag.get())
                 : repeat(write.getPutPart(), etag.get());
     if (repeated == null) {
       throw ReplyErrors.toRefusal(asked, reply);
@@ -244,12 +246,15 @@ final class StoreObjects {
 
   /**
    * The leader lets an SDK's retry change nothing, and cannot see that two attempts have the same
-   * bytes in different blobs. If the key already holds what the put would leave, this method gives
-   * that record a new version and time, as the put would, and returns the result. A condition must
-   * not be won twice, so a conditional put's outcome stays unknown.
+   * bytes in different blobs. If the key already holds what the put would leave, this method asks
+   * to renew that record under the call's id, and returns the result. The leader refuses that if it
+   * would keep a second version. A condition must not be won twice, so a conditional put's outcome
+   * stays unknown.
    */
-  private @Nullable WriteResult repeat(Put put, String etag) throws IOException {
-    if (put.getIfAbsent() || put.getIfExists() || put.hasIfMatch()) {
+  private @Nullable WriteResult repeat(Write write, String etag) throws IOException {
+    Put put = write.getPut();
+    Idempotency key = SdkCalls.identify(call, write, etag);
+    if (key == null || WriteConditions.areIn(write)) {
       return null;
     }
     Stat.Builder stat = Stat.newBuilder().setBucket(request.bucket()).setKey(request.key());
@@ -274,7 +279,7 @@ final class StoreObjects {
         .setKey(request.key())
         .setTo(request.key())
         .setIfVersion(found.getVersion());
-    Reply renewed = exchange.send(Request.newBuilder().setWrite(renew).build());
+    Reply renewed = exchange.send(Request.newBuilder().setWrite(renew).setIdempotency(key).build());
     return renewed.getError() == ErrorCode.OK ? WriteResult.parseFrom(renewed.getBody()) : null;
   }
 

@@ -31,4 +31,9 @@ record OwnTrust(NodeSecurity security, RevocationList list) implements NodeTrust
   public void reread() {
     // CredentialReloader does this for the whole node.
   }
+
+  @Override
+  public boolean guardsOtherLinks() {
+    return true;
+  }
 }

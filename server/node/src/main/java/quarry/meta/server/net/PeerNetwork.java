@@ -215,12 +215,21 @@ public final class PeerNetwork implements Transport {
             if (fromVoter
                 && replica instanceof ListenerReplica own
                 && own.isOfOtherHistory(message)) {
-              processes.dismiss(from, link.channel());
+              dismiss(link);
             }
             follow(link);
             replica.onMessage(from, fromVoter, message);
           }
         });
+  }
+
+  /**
+   * A voter of another history may have the id of one of this node's own. It keeps neither that
+   * voter's place nor its turn in the address book, or the real one would never be reached.
+   */
+  void dismiss(PeerLink link) {
+    processes.dismiss(link.peer(), link.channel());
+    addresses.onMissed(link.peer());
   }
 
   /** Whether a message may put something of its sender's level into this node's folder. */

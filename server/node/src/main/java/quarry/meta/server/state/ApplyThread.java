@@ -30,6 +30,7 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   private record Step(List<Entry> entries, StateMetadata after, Runnable done) {}
 
   private final CurrentNamespace state;
+  private final RoomForEntries room;
   private final Executor core;
   private final Consumer<Throwable> onFailure;
   private final BlockingQueue<Step> steps = new LinkedBlockingQueue<>();
@@ -43,8 +44,10 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
   /** Steps that have not been reported as done, which a failed step never is. Core thread only. */
   private int unfinished;
 
-  public ApplyThread(CurrentNamespace state, Executor core, Consumer<Throwable> onFailure) {
+  public ApplyThread(
+      CurrentNamespace state, RoomForEntries room, Executor core, Consumer<Throwable> onFailure) {
     this.state = state;
+    this.room = room;
     this.core = core;
     this.onFailure = onFailure;
     thread.start();
@@ -81,6 +84,7 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
     try {
       while (!closed) {
         applyWaiting();
+        room.poll();
       }
     } catch (InterruptedException | RuntimeException | Error e) {
       onFailure.accept(e);
@@ -98,7 +102,7 @@ public final class ApplyThread implements StateMachine, AutoCloseable {
     steps.drainTo(batch);
     List<Entry> entries = new ArrayList<>();
     batch.forEach(step -> entries.addAll(step.entries()));
-    LogApply.apply(state.namespace(), entries, batch.getLast().after());
+    room.apply(entries, () -> LogApply.apply(state.namespace(), entries, batch.getLast().after()));
     core.execute(() -> batch.forEach(this::finish));
   }
 

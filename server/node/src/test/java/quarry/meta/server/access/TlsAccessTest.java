@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.CredentialFolder;
 import quarry.meta.gateway.Credentials;
 import quarry.meta.gateway.http.Refusal;
@@ -296,6 +297,23 @@ class TlsAccessTest {
 
     cluster.leading = true;
     await().until(() -> status(oldToken, WRITE) == 401);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/revocations-are-learnt-once.md",
+      withExceptions = AssertionError.class)
+  void norIsARetiredOneThatIsTheOnlySecretOfAnOldFolder() throws IOException {
+    String oldToken = token("writer");
+    Path secret = folder("voter-1").path().resolve("access-keys.secret");
+    String oldSecret = Files.readString(secret);
+    access.close();
+    new SecretRotation(authority).rotate(true, _ -> false, _ -> {});
+    Files.writeString(secret, oldSecret);
+
+    startNode();
+
+    assertThat(status(oldToken, STAT)).isNotEqualTo(200);
   }
 
   @Test

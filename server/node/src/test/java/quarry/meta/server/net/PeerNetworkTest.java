@@ -94,6 +94,36 @@ class PeerNetworkTest {
   }
 
   @Test
+  void aVoterOfAnotherHistoryDoesNotKeepItsNamesakeOut() {
+    PeerNetwork network = network(true);
+    Peer other = new Peer("voter", "127.0.0.1:2");
+    Peer own = new Peer("voter", "127.0.0.1:3");
+    EmbeddedChannel link = adopt(network, other);
+    assertThat(network.admit(link, other, false, 1, false)).isNull();
+
+    network.dismiss(link.pipeline().get(PeerLink.class));
+    assertThat(network.admit(adopt(network, other), other, false, 1, false)).isNull();
+
+    assertThat(network.admit(adopt(network, own), own, false, 2, false)).isNull();
+    assertThat(network.admit(new EmbeddedChannel(), own, false, 3, false)).isNotNull();
+  }
+
+  @Test
+  void aVoterOfAnotherHistoryDoesNotTakeItsNamesakesMessages() {
+    PeerNetwork network = network(true);
+    Peer own = new Peer("voter", "127.0.0.1:3");
+    EmbeddedChannel ownLink = adopt(network, own);
+    EmbeddedChannel otherLink = adopt(network, new Peer("voter", "127.0.0.1:2"));
+
+    network.dismiss(otherLink.pipeline().get(PeerLink.class));
+    network.send(own, Lane.STREAM, PeerMessage.getDefaultInstance());
+    network.flush();
+
+    assertThat(ownLink.outboundMessages()).hasSize(1);
+    assertThat(otherLink.outboundMessages()).isEmpty();
+  }
+
+  @Test
   void aProcessThatFallsSilentLosesItsPlaceAndCannotComeBack() {
     PeerNetwork network = network(false);
     Peer voter = new Peer("voter", "127.0.0.1:2");

@@ -31,6 +31,8 @@ import quarry.meta.namespace.store.MemoryStore;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreView;
+import quarry.meta.protocol.budget.Budget;
+import quarry.meta.protocol.budget.BudgetLimits;
 
 class ApplyThreadTest {
   @Test
@@ -45,7 +47,8 @@ class ApplyThreadTest {
 
     try (CurrentNamespace state =
         new CurrentNamespace(new MemoryStore(), options, failure::complete)) {
-      try (ApplyThread thread = new ApplyThread(state, Runnable::run, failure::complete)) {
+      try (ApplyThread thread =
+          new ApplyThread(state, ampleRoom(), Runnable::run, failure::complete)) {
         thread.apply(List.of(good, bad), stateMetadataAt(bad), () -> reported.add(bad));
         assertThat(failure.get(1, TimeUnit.MINUTES)).isInstanceOf(RuntimeException.class);
         thread.apply(List.of(later), stateMetadataAt(later), () -> reported.add(later));
@@ -72,7 +75,8 @@ class ApplyThreadTest {
     NamespaceOptions options = new NamespaceOptions("cluster", 0, () -> 0, () -> 0);
 
     try (var state = new CurrentNamespace(recording(steps), options, done::completeExceptionally);
-        var thread = new ApplyThread(state, Runnable::run, done::completeExceptionally)) {
+        var thread =
+            new ApplyThread(state, ampleRoom(), Runnable::run, done::completeExceptionally)) {
       StateMetadata after = EraRecorder.stateAfter(StateMetadata.getDefaultInstance(), log);
       thread.apply(log, after, () -> done.complete(true));
       done.get(1, TimeUnit.MINUTES);
@@ -108,7 +112,7 @@ class ApplyThreadTest {
     NamespaceOptions options = new NamespaceOptions("cluster", 0, () -> 0, () -> 0);
 
     try (var state = new CurrentNamespace(recording(new ArrayList<>()), options, reported::add);
-        var thread = new ApplyThread(state, core::add, reported::add)) {
+        var thread = new ApplyThread(state, ampleRoom(), core::add, reported::add)) {
       thread.apply(log.subList(0, 1), stateMetadataAt(log.getFirst()), () -> reported.add("first"));
       assertThat(reported).containsExactly("first");
 
@@ -178,5 +182,9 @@ class ApplyThreadTest {
 
   private static StateMetadata stateMetadataAt(Entry entry) {
     return StateMetadata.newBuilder().setPosition(HashChain.positionOf(entry)).build();
+  }
+
+  private static RoomForEntries ampleRoom() {
+    return new RoomForEntries(new Budget(BudgetLimits.of(1 << 30, 64)), 1 << 30);
   }
 }

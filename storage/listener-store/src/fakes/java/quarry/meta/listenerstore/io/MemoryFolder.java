@@ -122,13 +122,17 @@ public final class MemoryFolder implements Folder {
         }
         byte[] longer = Arrays.copyOf(file.bytes, file.bytes.length + length);
         System.arraycopy(bytes, 0, longer, file.bytes.length, length);
-        file.bytes = longer;
+        synchronized (MemoryFolder.this) {
+          file.bytes = longer;
+        }
       }
 
       @Override
       public void sync() throws IOException {
         faults.beforeChange();
-        file.synced = file.bytes.length;
+        synchronized (MemoryFolder.this) {
+          file.synced = file.bytes.length;
+        }
       }
 
       @Override

@@ -53,6 +53,20 @@ public final class Column {
         .toList();
   }
 
+  /** Includes the run of the target level that takes its first key, which may lie beside it. */
+  public Claim claim() {
+    Level target = levels.get(target());
+    if (target.runs().isEmpty()) {
+      return new Claim(top, target(), from, to);
+    }
+    Run taker = target.runs().get(MergePolicy.takerOf(from, target));
+    return new Claim(
+        top,
+        target(),
+        Keys.isBelow(taker.firstKey(), from) ? taker.firstKey() : from,
+        Keys.isBelow(to, taker.end()) ? taker.end() : to);
+  }
+
   int levelsWithRuns() {
     return (int) runs.stream().filter(level -> !level.isEmpty()).count();
   }
@@ -85,7 +99,7 @@ public final class Column {
     }
   }
 
-  static long bytesOf(List<Run> runs) {
+  public static long bytesOf(List<Run> runs) {
     long sum = 0;
     for (Run run : runs) {
       sum += run.summary().bytes();

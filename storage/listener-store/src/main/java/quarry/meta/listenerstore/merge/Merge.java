@@ -1,9 +1,9 @@
 package quarry.meta.listenerstore.merge;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.page.Group;
 import quarry.meta.listenerstore.page.PagePool;
@@ -35,7 +35,7 @@ public final class Merge {
   private final boolean toBase;
   private final Output output;
   private final int stepEntries;
-  private final List<Run> written = new ArrayList<>();
+  private final List<Run> written = new CopyOnWriteArrayList<>();
   private @Nullable RunWriter writer;
   private boolean started;
   private boolean hasEntry;
@@ -50,7 +50,7 @@ public final class Merge {
     this.stepEntries = (int) Math.min(STEP_ENTRIES, 4L * limits.pageRows());
   }
 
-  /** The runs that are finished. */
+  /** The runs that are finished. Any thread may read it. */
   public List<Run> written() {
     return written;
   }

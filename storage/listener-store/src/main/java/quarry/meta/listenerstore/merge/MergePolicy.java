@@ -3,6 +3,7 @@ package quarry.meta.listenerstore.merge;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.Level;
@@ -66,6 +67,7 @@ public final class MergePolicy {
 
   private final List<Level> levels;
   private final int highest;
+  private final Predicate<Claim> isFree;
   private final double flushed;
   private final long maxMergeBytes;
 
@@ -77,10 +79,11 @@ public final class MergePolicy {
   /** Higher than the least only if there would otherwise be too few levels. */
   private final double ratio;
 
-  /** No level above {@code highest} will be given a run. */
-  public MergePolicy(List<Level> levels, int highest, StoreLimits limits) {
+  /** No level above {@code highest} will be given a run, and only free columns are chosen. */
+  public MergePolicy(List<Level> levels, int highest, StoreLimits limits, Predicate<Claim> isFree) {
     this.levels = levels;
     this.highest = highest;
+    this.isFree = isFree;
     flushed = limits.bufferBytes() * FLUSHED_SHARE;
     maxMergeBytes = MAX_MERGE_RUNS * limits.runBytes();
     long base = levels.get(RunSet.BASE).bytes();
@@ -124,13 +127,9 @@ public final class MergePolicy {
     List<Run> runs = target.runs();
     List<Run> touched = new ArrayList<>();
     try (MergedEntries entries = new MergedEntries(sources, null, pages)) {
-      // A run also takes the keys up to the next one, or each of those would make a tiny run.
       for (byte[] from = {}; !runs.isEmpty() && entries.seek(from); ) {
         byte[] key = Arrays.copyOf(entries.entry().key, entries.entry().keyLength);
-        int position = Math.min(target.positionOf(key), runs.size() - 1);
-        if (position > 0 && Keys.isBelow(key, runs.get(position).firstKey())) {
-          position--;
-        }
+        int position = takerOf(key, target);
         touched.add(runs.get(position));
         if (position + 1 == runs.size()) {
           break;
@@ -141,18 +140,43 @@ public final class MergePolicy {
     return touched;
   }
 
+  /** A run also takes the keys up to the next one, or each of those would make a tiny run. */
+  static int takerOf(byte[] key, Level level) {
+    int position = Math.min(level.positionOf(key), level.runs().size() - 1);
+    boolean isBefore = position > 0 && Keys.isBelow(key, level.runs().get(position).firstKey());
+    return isBefore ? position - 1 : position;
+  }
+
   /** Finds the highest run that lies over at most so many times its size, and is worth sinking. */
   private @Nullable Column chooseOutgrown(double times) {
     for (int level = 0; level < RunSet.BASE; level++) {
       List<Run> runs = levels.get(level).runs();
       for (int i = 0; i < runs.size(); i++) {
         Column column = plan(level, runs.subList(i, i + 1), times);
-        if (column != null) {
+        if (column == null && level == highest) {
+          column = planTogether(level, runs.subList(i, runs.size()), times);
+        }
+        if (column != null && isFree.test(column.claim())) {
           return widen(column, runs.subList(i, runs.size()));
         }
       }
     }
     return null;
+  }
+
+  /**
+   * Plans for the first run and those that start over the same run below. Each may stay smaller
+   * than that one however many they become, and every flush would rewrite them all.
+   */
+  private @Nullable Column planTogether(int level, List<Run> runs, double times) {
+    List<Run> below = new Column(levels, level, runs.subList(0, 1)).below();
+    int count = 1;
+    while (!below.isEmpty()
+        && count < Math.min(runs.size(), MAX_MERGE_RUNS)
+        && Keys.isBelow(runs.get(count).firstKey(), below.getLast().end())) {
+      count++;
+    }
+    return count > 1 ? plan(level, runs.subList(0, count), times) : null;
   }
 
   /** Returns how far some runs should sink now, or null if they should stay. */
@@ -199,12 +223,13 @@ public final class MergePolicy {
   /** Adds the following runs that go the same way, since each merge ends with three syncs. */
   private Column widen(Column first, List<Run> runs) {
     Column widest = first;
-    for (int count = 2; count <= runs.size(); count++) {
+    for (int count = first.runsIn(first.top()).size() + 1; count <= runs.size(); count++) {
       Column wider = plan(first.top(), runs.subList(0, count), ratio);
       if (wider == null
           || wider.bytes() > maxMergeBytes
           || wider.target() < widest.target()
-          || (widest.isMove() && !wider.isMove())) {
+          || (widest.isMove() && !wider.isMove())
+          || !isFree.test(wider.claim())) {
         break;
       }
       widest = wider;
@@ -220,7 +245,7 @@ public final class MergePolicy {
       for (Run run : levels.get(level).runs()) {
         Column column = new Column(levels, level, List.of(run));
         double density = densityOf(column);
-        if (density > bestDensity) {
+        if (density > bestDensity && isFree.test(column.claim())) {
           bestDensity = density;
           best = column;
         }
@@ -265,7 +290,8 @@ public final class MergePolicy {
         }
       }
     }
-    return best != null && deletedBytes > maxShare * base.bytes() ? sink(best) : null;
+    Column due = best != null && deletedBytes > maxShare * base.bytes() ? sink(best) : null;
+    return due != null && isFree.test(due.claim()) ? due : null;
   }
 
   private static long burden(List<Run> runs) {

@@ -7,16 +7,17 @@ import java.util.Deque;
 /**
  * The arrays in which one writer after another builds its {@link HashIndex}. They are too large for
  * the young generation, so dropping them would soon start a collection of the whole heap.
+ * Thread-safe.
  */
 public final class SpareHashes {
   private final Deque<SoftReference<HashIndex>> idle = new ArrayDeque<>();
 
-  HashIndex take() {
+  synchronized HashIndex take() {
     HashIndex spare = idle.isEmpty() ? null : idle.pop().get();
     return spare != null ? spare : new HashIndex();
   }
 
-  void giveBack(HashIndex index) {
+  synchronized void giveBack(HashIndex index) {
     index.clear();
     idle.push(new SoftReference<>(index));
   }

@@ -23,7 +23,7 @@ final class Handicaps {
   private static final List<Integer> STORE_DIVISORS = List.of(1, 256, 32, 128);
 
   private static final String LOG_MERGES =
-      "-Dorg.slf4j.simpleLogger.log.quarry.meta.listenerstore.Maintenance=debug";
+      "-Dorg.slf4j.simpleLogger.log.quarry.meta.listenerstore=debug";
 
   private Handicaps() {}
 

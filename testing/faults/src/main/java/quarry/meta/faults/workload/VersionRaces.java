@@ -29,8 +29,8 @@ import quarry.meta.faults.history.Recorder;
 /**
  * Lets clients put, delete and prune a few keys of a versioned bucket. A snapshot must then have
  * each version that was acknowledged and that nobody has tried to remove, in the order of the log.
- * It must have none whose removal was acknowledged, no put twice, and a plain listing and totals
- * that follow from the versions.
+ * It must have none whose removal was acknowledged, no put twice or altered, and a plain listing
+ * and totals that follow from the versions.
  */
 final class VersionRaces implements Actor {
   static final Duration PERIOD = Duration.ofMillis(200);
@@ -38,6 +38,7 @@ final class VersionRaces implements Actor {
   private static final int RACERS = 4;
   private static final int CALLS_PER_RACER = 4;
   private static final int KEYS = 3;
+  private static final String NOTE = "note";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /** A marker's etag is empty. */
@@ -87,11 +88,19 @@ final class VersionRaces implements Actor {
     }
     String etag = random.nextInt(4) == 0 ? "" : "e" + random.nextLong();
     Receipt receipt =
-        etag.isEmpty()
-            ? session.delete(bucket, key)
-            : session.put(bucket, PutOp.of(key, random.nextInt(1000), etag));
+        etag.isEmpty() ? session.delete(bucket, key) : session.put(bucket, put(key, etag, random));
     made.put(
         List.of(key, receipt.versionId().orElse("none")), new Acknowledged(etag, receipt.index()));
+  }
+
+  private static PutOp put(String key, String etag, RandomGenerator random) {
+    return PutOp.of(key, random.nextInt(1000), etag).metadata(NOTE, noteOf(etag));
+  }
+
+  /** Of up to 2,000 bytes, since replicas treat short and long records differently. */
+  private static String noteOf(String etag) {
+    int hash = etag.hashCode();
+    return etag.repeat(Math.floorMod(hash, hash % 2 == 0 ? 8 : 96));
   }
 
   private void prune(String key, RandomGenerator random) {
@@ -114,10 +123,14 @@ final class VersionRaces implements Actor {
     try (Snapshot snapshot = session.snapshot()) {
       snapshot
           .versions()
-          .listAll(ListQuery.of(bucket).maxKeys(7))
+          .listAll(ListQuery.of(bucket).maxKeys(7).fullRecords())
           .forEach(page -> versions.addAll(page.versions()));
       List<ObjectVersion> objects =
           versions.stream().filter(version -> !version.isDeleteMarker()).toList();
+      objects.stream()
+          .map(ObjectVersion::object)
+          .filter(object -> !object.userMetadata().equals(Map.of(NOTE, noteOf(object.etag()))))
+          .forEach(object -> problems.add(object + " has other metadata than was put"));
       List<String> listed =
           snapshot.list(ListQuery.of(bucket)).objects().stream().map(ObjectInfo::etag).toList();
       BucketDetails.Totals totals =

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.write.PendingWrite;
 import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.Writes;
@@ -372,11 +373,16 @@ public final class Requests {
       case 9, 10 -> onUpload(write, objects);
       default -> {
         Put.Builder put = put(bytes("blob"), false).toBuilder();
-        put.getRecordBuilder().setLocation(bytes("at-" + put.getRecord().getEtag()));
+        put.getRecordBuilder().setLocation(bytes("at-" + put.getRecord().getEtag() + padding()));
         write.setPut(put);
       }
     }
     return write;
+  }
+
+  /** Replicas cut old values before they apply them, so versions lie on both sides of that cut. */
+  private String padding() {
+    return " ".repeat((int) (puts * 89 % (2 * Payload.OLD_HEAD_BYTES)));
   }
 
   private Patch.Builder patch(ByteString key, ObjectRecord seen) {

@@ -7,16 +7,19 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import quarry.meta.consensus.ReplicaStatus;
+import quarry.meta.consensus.wire.NodeInfo;
 
 /** Starts a crowd of empty one-core listeners on the model, and times their filling. */
 public final class FillStudy {
   private static final String USAGE =
       "usage: FillStudy LISTENERS MILLIONS_OF_KEYS SEND_NANOS_A_BYTE RECEIVE_NANOS_A_BYTE"
           + " FIRST_CONTACT_MS SEED none|deaths|slow_disks|slow_links|source_dies|source_crawls"
-          + "|half_cores";
+          + "|half_cores|fitful|fitful_beside_large";
 
   private static final long LIMIT_NANOS = 900 * SECONDS;
+  private static final int PACE_MILLIS = 10;
   private static final long CRAWL_BYTES_PER_SECOND = 3_000_000;
 
   /** How many listeners serve before a crowd with half cores comes. */
@@ -39,16 +42,21 @@ public final class FillStudy {
     /** That voter sends at a crawl. */
     SOURCE_CRAWLS,
     /** From the start, every listener has half a core, and a few are serving already. */
-    HALF_CORES
+    HALF_CORES,
+    /** A few listeners serve already. Every listener sends and writes at a crawl now and then. */
+    FITFUL,
+    /** The same, but those that serve have no pace, and so each makes its own checkpoint. */
+    FITFUL_BESIDE_LARGE
   }
 
   /**
    * What a run measured. The times are until listeners serve, and leave out those with slow disks.
    *
    * @param conversions how many nodes converted tables
-   * @param copies the bytes that an average listener received, as a multiple of its store
+   * @param copies the bytes that an average newcomer received, as a multiple of its store
    * @param outageSeconds how long those that served before the crowd came did not, together
    * @param copiesByServing what they sent together, as a multiple of the store
+   * @param secondsBelowNewcomers how long they were fed by listeners that had no store, together
    */
   record Result(
       double medianSeconds,
@@ -56,16 +64,18 @@ public final class FillStudy {
       long conversions,
       double copies,
       long outageSeconds,
-      double copiesByServing) {}
+      double copiesByServing,
+      long secondsBelowNewcomers) {}
 
   private final ModelCluster cluster;
   private final StoreSize store;
   private final List<ModelNode> excused = new ArrayList<>();
   private List<ModelNode> serving = List.of();
   private long outageSeconds;
+  private long secondsBelowNewcomers;
 
   FillStudy(int listeners, StoreSize store, int firstContactMillis, long seed) {
-    Model model = new Model(listeners, 6, 4, 4000, 105, 1, 10, firstContactMillis);
+    Model model = new Model(listeners, 6, 4, 4000, 105, 1, PACE_MILLIS, firstContactMillis);
     this.cluster = new ModelCluster(model, store, seed);
     this.store = store;
   }
@@ -101,6 +111,8 @@ public final class FillStudy {
   Result run(Fault fault) {
     if (fault == Fault.HALF_CORES) {
       startOnHalfCores();
+    } else if (fault == Fault.FITFUL || fault == Fault.FITFUL_BESIDE_LARGE) {
+      startFitfully(fault == Fault.FITFUL ? PACE_MILLIS : 0);
     } else {
       cluster.startListenersBehindTheLog(LIMIT_NANOS);
     }
@@ -117,17 +129,42 @@ public final class FillStudy {
         (double) median / SECONDS,
         (double) last / SECONDS,
         conversions(cluster.voters()) + conversions(cluster.listeners()),
-        cluster.listeners().stream().mapToLong(FillStudy::received).average().orElseThrow()
+        cluster.listeners().stream()
+                .filter(node -> !serving.contains(node))
+                .mapToLong(FillStudy::received)
+                .average()
+                .orElseThrow()
             / store.runBytes(),
         outageSeconds,
         serving.stream().mapToDouble(node -> counters(node).checkpointBytesSent()).sum()
-            / store.runBytes());
+            / store.runBytes(),
+        secondsBelowNewcomers);
+  }
+
+  private void startServing(int paceMillis) {
+    serving = cluster.startListeners(SERVING, 4, paceMillis);
+    excused.addAll(serving);
+    cluster.runUntilAllServe(LIMIT_NANOS);
+  }
+
+  private void startFitfully(int servingPaceMillis) {
+    startServing(servingPaceMillis);
+    cluster.startListenersBehindTheLog(LIMIT_NANOS);
+    RandomGenerator random = cluster.world().dice().fork();
+    cluster.listeners().forEach(node -> alternate(node, false, random));
+    countOutages();
+  }
+
+  private void alternate(ModelNode node, boolean isSlow, RandomGenerator random) {
+    long bytesPerSecond = isSlow ? CRAWL_BYTES_PER_SECOND : 100 * CRAWL_BYTES_PER_SECOND;
+    node.state().limitReads(bytesPerSecond);
+    node.state().limitWrites(bytesPerSecond);
+    long nanos = (long) (random.nextExponential() * (isSlow ? 4 : 8) * SECONDS);
+    cluster.world().after(nanos, () -> alternate(node, !isSlow, random));
   }
 
   private void startOnHalfCores() {
-    serving = cluster.startListeners(SERVING, 4);
-    excused.addAll(serving);
-    cluster.runUntilAllServe(LIMIT_NANOS);
+    startServing(PACE_MILLIS);
     serving.forEach(ModelNode::shareCore);
     cluster.startListenersBehindTheLog(LIMIT_NANOS);
     cluster.listeners().stream().skip(SERVING).forEach(ModelNode::shareCore);
@@ -136,6 +173,16 @@ public final class FillStudy {
 
   private void countOutages() {
     outageSeconds += serving.stream().filter(node -> !node.replica().gate().isServing()).count();
+    List<String> filling =
+        cluster.listeners().stream()
+            .map(node -> node.replica().status().self())
+            .filter(NodeInfo::getCatchingUp)
+            .map(NodeInfo::getId)
+            .toList();
+    secondsBelowNewcomers +=
+        serving.stream()
+            .filter(node -> filling.contains(node.replica().status().self().getParentId()))
+            .count();
     cluster.world().after(SECONDS, this::countOutages);
   }
 
@@ -152,7 +199,7 @@ public final class FillStudy {
 
   private void inject(Fault fault) {
     switch (fault) {
-      case NONE, HALF_CORES -> {}
+      case NONE, HALF_CORES, FITFUL, FITFUL_BESIDE_LARGE -> {}
       case DEATHS -> strike(node -> node.kill(true));
       case SLOW_DISKS -> {
         strike(node -> node.state().limitWrites(CRAWL_BYTES_PER_SECOND));

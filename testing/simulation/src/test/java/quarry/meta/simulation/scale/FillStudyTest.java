@@ -54,6 +54,28 @@ class FillStudyTest {
   }
 
   @Test
+  void aCrowdLeavesIdleSmallListenersAloneToo() {
+    FillStudy.Result result = new FillStudy(40, STORE, 1000, 1).run(Fault.FITFUL);
+
+    assertThat(result.copiesByServing()).isZero();
+  }
+
+  @Test
+  void membersThatAreSlowAtTimesKeepTheirCheckpoints() {
+    FillStudy.Result result = new FillStudy(48, STORE, 1000, 1).run(Fault.FITFUL_BESIDE_LARGE);
+
+    assertThat(result.copiesByServing()).isGreaterThan(4);
+    assertThat(result.copies()).isLessThan(1.1);
+  }
+
+  @Test
+  void aCrowdDoesNotPushServingListenersBelowItself() {
+    FillStudy study = new FillStudy(100, StoreSize.of(5_000_000, 21, 6), 1000, 2);
+
+    assertThat(study.run(Fault.HALF_CORES).secondsBelowNewcomers()).isZero();
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = "study", matches = ".+")
   void study() {
     FillStudy.main(System.getProperty("study").split(" ", -1));

@@ -81,7 +81,7 @@ class ScaleStudyTest {
     assertThat(ScaleStudy.countByDepth(cluster.listeners())).containsEntry(1, 8L);
   }
 
-  /** Each try for a better place used to displace another listener, which displaced a third. */
+  /** A try for a better place must not displace another listener, which would displace a third. */
   @Test
   void starvedListenersInAFullTreeSeldomMove() {
     ModelCluster cluster = new ModelCluster(new Model(165, 1, 4, 1000, 105, 3000, 10, 5), 2);
