@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.tessellate.quarry</groupId>
   <artifactId>quarry-meta</artifactId>
-  <version>0.6.0-SNAPSHOT</version>
+  <version>0.7.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <description>The replicated metadata service for the Quarry object store</description>
   <licenses>

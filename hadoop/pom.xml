@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.tessellate.quarry</groupId>
     <artifactId>quarry-meta</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
   </parent>
   <artifactId>quarry-meta-hadoop</artifactId>
   <description>The Hadoop connector. The jar in target/dist holds the Java client too</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.tessellate.quarry</groupId>
     <artifactId>quarry-meta</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>quarry-meta-client-core</artifactId>

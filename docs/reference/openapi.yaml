@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: quarry-meta JSON API
-  version: 0.6.0
+  version: 0.7.0
   description: >-
     Every node answers these operations on its HTTP port. json-api.md explains them. A request with an
     unknown field is refused. Later releases may add fields to replies.

@@ -25,7 +25,7 @@
     <dependency>
       <groupId>com.tessellate.quarry</groupId>
       <artifactId>quarry-meta-client</artifactId>
-      <version>0.6.0-SNAPSHOT</version>
+      <version>0.7.0-SNAPSHOT</version>
     </dependency>
   </dependencies>
 

@@ -5,7 +5,7 @@
   <!-- No parent: the other systems need their own versions of Netty, protobuf and RocksDB. -->
   <groupId>com.tessellate.quarry</groupId>
   <artifactId>peers</artifactId>
-  <version>0.6.0-SNAPSHOT</version>
+  <version>0.7.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <description>quarry-meta beside SOFAJRaft, ZooKeeper, Ratis and etcd; built by run.sh</description>
 

@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.tessellate.quarry</groupId>
     <artifactId>peers</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
   </parent>
   <artifactId>peers-harness</artifactId>
   <description>The load, the checks and the steps that every system goes through</description>

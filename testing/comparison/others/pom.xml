@@ -5,7 +5,7 @@
   <parent>
     <groupId>com.tessellate.quarry</groupId>
     <artifactId>peers</artifactId>
-    <version>0.6.0-SNAPSHOT</version>
+    <version>0.7.0-SNAPSHOT</version>
   </parent>
   <artifactId>peers-others</artifactId>
   <description>Adapters for the other systems</description>

@@ -6,7 +6,7 @@ import quarry.meta.protocol.wire.Welcome;
 
 /** The release of this program, which it names to each peer in its Hello or Welcome. */
 public final class Release {
-  public static final String CURRENT = "0.6.0";
+  public static final String CURRENT = "0.7.0";
 
   /** The oldest release whose nodes run beside this one, and whose programs may do everything. */
   public static final String OLDEST_SUPPORTED = "0.5.0";
