@@ -88,7 +88,7 @@ final class ExampleStoreCommand extends ClientCommand {
     InetSocketAddress named = Addresses.parse(listen);
     InetSocketAddress address = new InetSocketAddress(named.getHostString(), named.getPort());
     BlobFolder blobs = BlobFolder.open(folder, BlobFolder.ownerName(client), mount, adopts);
-    ObjectStore store = new ObjectStore(client, blobs, _ -> {});
+    ObjectStore store = new ObjectStore(client, blobs, ObjectStore.RENEWAL_PERIOD, _ -> {});
     StoreApi api =
         new StoreApi(
             new S3Api.Node("example-store", client.clusterId(), () -> hosts), callers, store);

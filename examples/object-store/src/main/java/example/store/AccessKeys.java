@@ -51,14 +51,24 @@ public final class AccessKeys implements Credentials {
 
   private void add(String accessKey, String secret, boolean mayWrite, List<String> buckets) {
     BucketPatterns.check(buckets);
-    Rights rights =
-        Rights.of(
-            accessKey,
-            request ->
-                (mayWrite || !request.hasWrite())
-                    && bucketsOf(request)
-                        .allMatch(bucket -> BucketPatterns.allow(buckets, bucket)));
-    keys.put(accessKey, new S3Key(secret, rights));
+    keys.put(accessKey, new S3Key(secret, new KeyRights(accessKey, mayWrite, buckets)));
+  }
+
+  private record KeyRights(String keyId, boolean mayWrite, List<String> buckets) implements Rights {
+    @Override
+    public boolean test(Request request) {
+      return (mayWrite || !request.hasWrite())
+          && bucketsOf(request).allMatch(bucket -> BucketPatterns.allow(buckets, bucket));
+    }
+
+    /** The store's own credential has no limits, so the leader must be told of a tenant's. */
+    @Override
+    public Request admit(Request request) {
+      Request allowed = Rights.super.admit(request);
+      return allowed.hasWrite()
+          ? allowed.toBuilder().addAllCallerBuckets(buckets).build()
+          : allowed;
+    }
   }
 
   /** ListBuckets names the empty bucket, which no pattern allows. */

@@ -16,8 +16,10 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -133,12 +135,11 @@ public final class BlobFolder {
     return fileOf(bucket, location).filter(file -> root.resolve(bucket).equals(file.getParent()));
   }
 
-  /** Returns the blob's size once the blob would survive a power cut. */
-  long write(String location, InputStream data) throws IOException {
+  /** Returns once the blob would survive a power cut. */
+  void write(String location, InputStream data) throws IOException {
     Path file = root.resolve(location);
-    long size;
     try (FileChannel out = FileChannel.open(file, CREATE_NEW, WRITE)) {
-      size = data.transferTo(Channels.newOutputStream(out));
+      data.transferTo(Channels.newOutputStream(out));
       out.force(true);
     }
     sync(file.getParent());
@@ -147,15 +148,20 @@ public final class BlobFolder {
     if (Files.notExists(file)) {
       throw new NoSuchFileException(location, null, "freed, or hidden by a mount");
     }
-    return size;
   }
 
-  void delete(Collection<Path> files) throws IOException {
+  /** Returns the files that could not be deleted, each with the reason. */
+  Map<Path, IOException> delete(Collection<Path> files) throws IOException {
     requireMarker();
+    Map<Path, IOException> left = new HashMap<>();
     Set<Path> changed = new HashSet<>();
     for (Path file : files) {
-      Files.deleteIfExists(file);
-      changed.add(file.getParent());
+      try {
+        Files.deleteIfExists(file);
+        changed.add(file.getParent());
+      } catch (IOException e) {
+        left.put(file, e);
+      }
     }
     for (Path folder : changed) {
       if (!Files.notExists(folder)) {
@@ -163,6 +169,7 @@ public final class BlobFolder {
       }
     }
     requireMarker();
+    return left;
   }
 
   /** Returns the buckets that the store has written to. */

@@ -7,15 +7,20 @@ import java.nio.channels.FileLockInterruptionException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.client.BucketDetails;
+import quarry.meta.client.BucketInfo;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.InterruptedCallException;
@@ -37,14 +42,19 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.UploadPage;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * Deletes an {@link ObjectStore}'s dead blobs, as the change stream tells of them. It saves its
- * cursor after the deletes, so it may be killed at any moment.
+ * cursor only when every blob that died before it has been deleted, so it may be killed at any
+ * moment.
  */
 public final class Collector {
   private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
   private static final Duration WAIT = Duration.ofSeconds(1);
+
+  /** With more than this many files that resist, the volume as a whole is at fault. */
+  private static final int MAX_UNDELETED = 10_000;
 
   private final Session metadata;
   private final ObjectStore store;
@@ -52,7 +62,19 @@ public final class Collector {
   private final Duration writeTime;
   private long nextAbortNanos = System.nanoTime();
 
-  /** A put or a part that has not been committed within {@code writeTime} is abandoned. */
+  /** Dead blobs that could not be deleted. Each round tries them again. */
+  private Set<Path> undeleted = Set.of();
+
+  /** The saved cursor has left the log, or a sweep had to wait. */
+  private boolean mustSweep;
+
+  /** The bucket whose migration keeps a sweep from running, if one is owed. */
+  private @Nullable String sweepWaitsFor;
+
+  /** Why the cursor was not saved in the last round, so that this is logged once. */
+  private String obstacle = "";
+
+  /** A put or a part whose writer has given no sign for {@code writeTime} is abandoned. */
   public Collector(QuarryClient client, ObjectStore store, BlobFolder blobs, Duration writeTime) {
     this.metadata = client.withObjectModel();
     this.store = store;
@@ -65,13 +87,10 @@ public final class Collector {
    * WRONG_CLUSTER after a restore. It then throws.
    */
   public void run() throws InterruptedException {
-    boolean mustSweep = false;
     while (true) {
       try (FileChannel _ = blobs.lockCollector()) {
         Optional<String> saved = blobs.readCursor();
-        Cursor start = mustSweep || saved.isEmpty() ? sweep() : Cursor.parse(saved.get());
-        mustSweep = false;
-        follow(start);
+        follow(mustSweep || saved.isEmpty() ? sweep() : Cursor.parse(saved.get()));
       } catch (InterruptedCallException
           | ClosedByInterruptException
           | FileLockInterruptionException e) {
@@ -89,9 +108,10 @@ public final class Collector {
     }
   }
 
+  /** Returns only when a sweep that had to wait can run. */
   private void follow(Cursor start) throws IOException {
     ChangeStream stream = metadata.changesAfter(start).knowing(ChangeKinds.OF_FOURTH_LEVEL);
-    while (true) {
+    while (sweepWaitsFor == null || metadata.migrations().keepsDroppedBlobs(sweepWaitsFor)) {
       List<Path> dead = new ArrayList<>();
       for (ChangeEntry entry : stream.next(WAIT)) {
         for (Change change : entry.getChangesList()) {
@@ -100,13 +120,42 @@ public final class Collector {
           }
         }
       }
-      blobs.delete(dead);
-      blobs.saveCursor(stream.cursor().token());
+      free(dead, stream.cursor());
       if (System.nanoTime() - nextAbortNanos >= 0) {
         abortOldWrites();
         nextAbortNanos = System.nanoTime() + writeTime.toNanos() / 10;
       }
     }
+  }
+
+  /**
+   * Neither a file that resists nor a full volume stops it, since only later deletes can make room.
+   * The saved cursor then stays behind, and a restart repeats the deletes from there.
+   */
+  private void free(Collection<Path> dead, Cursor reached) throws IOException {
+    Set<Path> files = new HashSet<>(undeleted);
+    files.addAll(dead);
+    Map<Path, IOException> left = blobs.delete(files);
+    if (left.size() > MAX_UNDELETED) {
+      throw left.values().iterator().next();
+    }
+    undeleted = left.keySet();
+    String now = "";
+    if (!left.isEmpty()) {
+      now = "a blob cannot be deleted: " + left.values().iterator().next();
+    } else if (sweepWaitsFor != null) {
+      now = "a sweep waits until the migration of %s is finished".formatted(sweepWaitsFor);
+    } else {
+      try {
+        blobs.saveCursor(reached.token());
+      } catch (IOException e) {
+        now = e.toString();
+      }
+    }
+    if (!now.isEmpty() && !now.equals(obstacle)) {
+      LOG.warn("Freeing blobs without saving the cursor: {}", now);
+    }
+    obstacle = now;
   }
 
   /**
@@ -128,27 +177,57 @@ public final class Collector {
   private Cursor sweep() throws IOException {
     metadata.readIndex();
     Cursor start = metadata.cursor();
-    List<String> buckets = blobs.buckets();
     Set<Path> dead = new HashSet<>();
-    for (String bucket : buckets) {
+    for (String bucket : blobs.buckets()) {
       dead.addAll(blobs.ownBlobs(bucket));
     }
-    if (!dead.isEmpty()) {
-      try (Snapshot snapshot = metadata.snapshot()) {
-        for (String bucket : buckets) {
-          Consumer<Part> keep =
-              part ->
-                  blobs.fileOf(bucket, part.getLocation().toStringUtf8()).ifPresent(dead::remove);
-          unlessRemoved(() -> forEachBlob(snapshot, bucket, keep));
-        }
-      }
-    }
-    blobs.delete(dead);
-    blobs.saveCursor(start.token());
+    sweepWaitsFor = dead.isEmpty() ? null : spareHeld(dead);
+    free(sweepWaitsFor == null ? dead : Set.of(), start);
+    mustSweep = sweepWaitsFor != null;
     return start;
   }
 
-  private void forEachBlob(Snapshot snapshot, String bucket, Consumer<Part> action) {
+  /**
+   * Takes out the files that any bucket holds. A snapshot does not show those that a migration
+   * keeps for a row to come, so it returns the name of such a bucket instead.
+   */
+  private @Nullable String spareHeld(Set<Path> files) {
+    // Asked on both sides of the snapshot, since a migration can begin or end at any time.
+    String before = findMigration();
+    if (before != null) {
+      return before;
+    }
+    try (Snapshot snapshot = metadata.snapshot()) {
+      if (snapshot.isLimited()) {
+        throw new IllegalStateException("a sweep needs a credential for all buckets");
+      }
+      String after = findMigration();
+      if (after != null) {
+        return after;
+      }
+      for (BucketDetails bucket : snapshot.describeBuckets("")) {
+        forEachBlob(
+            snapshot,
+            bucket,
+            part ->
+                blobs
+                    .fileOf(bucket.info().name(), part.getLocation().toStringUtf8())
+                    .ifPresent(files::remove));
+      }
+      return null;
+    }
+  }
+
+  private @Nullable String findMigration() {
+    return metadata.listBuckets("").stream()
+        .map(BucketInfo::name)
+        .filter(metadata.migrations()::keepsDroppedBlobs)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static void forEachBlob(Snapshot snapshot, BucketDetails details, Consumer<Part> action) {
+    String bucket = details.info().name();
     Consumer<PartPage> ofParts = page -> page.getPartsList().forEach(action);
     BiConsumer<ObjectInfo, Supplier<PartPage>> ofObject =
         (object, parts) -> {
@@ -159,8 +238,7 @@ public final class Collector {
         };
     ListQuery all = ListQuery.of(bucket).fullRecords();
     Uploads uploads = snapshot.uploads();
-    // This is asked after the snapshot was taken, so it misses no version that is still there.
-    if (store.isVersioned(bucket)) {
+    if (details.versioning() != Versioning.UNVERSIONED) {
       for (VersionListPage page : snapshot.versions().listAll(all)) {
         for (ObjectVersion each : page.versions()) {
           ofObject.accept(

@@ -5,20 +5,18 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.util.HexFormat;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Consumer;
-import org.apache.commons.codec.digest.DigestUtils;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.client.BucketDetails;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.ObjectVersion;
-import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
@@ -29,13 +27,10 @@ import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.Cause;
-import quarry.meta.protocol.wire.CompleteUpload;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
-import quarry.meta.protocol.wire.Put;
-import quarry.meta.protocol.wire.PutPart;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.UploadPage;
@@ -51,8 +46,8 @@ import quarry.meta.protocol.wire.Write;
  * the outcome of a write.
  */
 public final class ObjectStore implements DataLayer {
-  /** The attributes of an upload that holds one attempt's blob, and that no S3 caller began. */
-  private static final ByteString STAGING = ByteString.copyFromUtf8("example-store");
+  /** Far below the age at which a {@link Collector} should abort a staging upload. */
+  public static final Duration RENEWAL_PERIOD = Duration.ofMinutes(10);
 
   /** Where a write stands. A test can stop the process at each. */
   public enum Step {
@@ -66,9 +61,13 @@ public final class ObjectStore implements DataLayer {
   private final QuarryClient client;
   private final Session metadata;
   private final BlobFolder blobs;
+  private final Duration renewalPeriod;
   private final Consumer<Step> onStep;
+  private final StagedBytes stagedBytes = new StagedBytes();
 
-  public ObjectStore(QuarryClient client, BlobFolder blobs, Consumer<Step> onStep) {
+  public ObjectStore(
+      QuarryClient client, BlobFolder blobs, Duration renewalPeriod, Consumer<Step> onStep) {
+    this.renewalPeriod = renewalPeriod;
     this.client = client;
     this.metadata = client.withObjectModel();
     this.blobs = blobs;
@@ -77,107 +76,81 @@ public final class ObjectStore implements DataLayer {
 
   @Override
   public Reply write(Write write, InputStream data, Commit commit) throws IOException {
-    try {
-      requireCounts(write.getBucket());
+    long statedSize =
+        write.hasPut()
+            ? write.getPut().getRecord().getSize()
+            : write.getPutPart().getPart().getSize();
+    try (InputStream counted =
+        stagedBytes.count(requireCounts(write.getBucket()), statedSize, data)) {
       String location = blobs.newLocation(write.getBucket());
-      Upload staging = beginStaging(write);
+      Staging staging =
+          new Staging(metadata.uploads(), write.getBucket(), write.getPut().getRecord(), location);
       onStep.accept(Step.BEGUN);
-      boolean hasEnded = false;
+      Reply reply;
+      boolean wasOpen;
       try {
-        long size =
-            write.hasPut()
-                ? write.getPut().getRecord().getSize()
-                : write.getPutPart().getPart().getSize();
-        // A blob that was written before its record could be swept just before its commit.
-        Part part =
-            Part.newBuilder()
-                .setNumber(1)
-                .setSize(size)
-                .setEtag("staged")
-                .setLocation(ByteString.copyFromUtf8(location))
-                .build();
-        metadata.uploads().putNewPart(staging, part, client.birthToken());
-        onStep.accept(Step.RECORDED);
-        String etag = writeBlob(staging, part, data);
-        onStep.accept(Step.CHECKED);
-        Write.Builder last = Write.newBuilder().setBucket(write.getBucket());
-        if (write.hasPut()) {
-          last.setCompleteUpload(completion(staging, part, etag, write.getPut()));
-        } else {
-          // Until now, an earlier attempt's blob has stayed the numbered part.
-          PutPart.Builder numbered = last.getPutPartBuilder().mergeFrom(write.getPutPart());
-          numbered.getPartBuilder().setEtag(etag).setLocation(part.getLocation());
-        }
-        Reply reply = forward(commit.request(etag).setWrite(last).build());
+        stage(staging, write.getBucket(), location, counted);
+        reply = forward(withLocation(commit.request(), location));
         onStep.accept(Step.COMMITTED);
-        hasEnded = write.hasPut() && reply.getError() == ErrorCode.OK;
-        boolean wasAbandoned =
-            write.hasPut()
-                ? reply.getError() == ErrorCode.NO_SUCH_UPLOAD
-                : reply.getCause() == Cause.UNHELD_LOCATION;
-        return wasAbandoned ? Replies.unavailable("the write took too long") : reply;
       } finally {
-        if (!hasEnded) {
-          abort(staging);
-        }
+        wasOpen = staging.end();
       }
+      if (reply.getCause() == Cause.UNHELD_LOCATION) {
+        return Replies.unavailable("the write took too long");
+      }
+      // The leader refuses a freed location, but not in a bucket that was made again without
+      // counts.
+      return wasOpen || reply.getError() != ErrorCode.OK
+          ? reply
+          : Replies.error(ErrorCode.INTERNAL, "the write was abandoned as it was committed");
     } catch (QuarryException e) {
       return replyOf(e);
     }
   }
 
-  /** A put stages its blob in the upload that becomes the object. A part gets a key of its own. */
-  private Upload beginStaging(Write write) {
-    if (write.hasPut()) {
-      return metadata
-          .uploads()
-          .begin(write.getBucket(), PutOp.of(write.getPut().getRecord()).attributes(STAGING));
-    }
-    return metadata
-        .uploads()
-        .begin(
-            write.getBucket(), PutOp.of(".part-" + UUID.randomUUID(), 0, "").attributes(STAGING));
-  }
-
-  /** Returns the blob's MD5. */
-  private String writeBlob(Upload staging, Part part, InputStream data) throws IOException {
-    String location = part.getLocation().toStringUtf8();
-    MessageDigest md5 = DigestUtils.getMd5Digest();
+  /** The holder comes first, since a blob without one could be swept just before its commit. */
+  private void stage(Staging staging, String bucket, String location, InputStream data)
+      throws IOException {
+    staging.holdNewLocation(client.birthToken());
+    onStep.accept(Step.RECORDED);
     boolean isHeld = false;
     try {
-      if (blobs.write(location, new DigestInputStream(data, md5)) != part.getSize()) {
-        throw new Refusal(400, "IncompleteBody", "the body is not of the stated length");
-      }
+      blobs.write(location, staging.keptYoungDuring(data, renewalPeriod));
       onStep.accept(Step.SYNCED);
       // If the upload was aborted by now, the collector may have looked for the file too early.
-      metadata.uploads().parts(staging);
+      staging.requireOpen();
       isHeld = true;
+    } catch (NoSuchFileException gone) {
+      // If the collector took it, this throws, and the caller is told to try again.
+      staging.requireOpen();
+      throw gone;
     } finally {
       if (!isHeld) {
-        blobs.delete(blobs.fileOf(staging.bucket(), location).stream().toList());
+        blobs.delete(blobs.fileOf(bucket, location).stream().toList());
       }
     }
-    return HexFormat.of().formatHex(md5.digest());
+    onStep.accept(Step.CHECKED);
   }
 
-  private static CompleteUpload.Builder completion(Upload upload, Part part, String etag, Put put) {
-    CompleteUpload.Builder complete =
-        CompleteUpload.newBuilder()
-            .setKey(put.getRecord().getKey())
-            .setUploadId(upload.id())
-            .setEtag(etag)
-            .addParts(Part.newBuilder().setNumber(part.getNumber()).setEtag(part.getEtag()))
-            .setIfAbsent(put.getIfAbsent())
-            .setIfExists(put.getIfExists());
-    return put.hasIfMatch() ? complete.setIfMatch(put.getIfMatch()) : complete;
+  /** It has no birth token, so the leader takes the location only while something holds it. */
+  private static Request withLocation(Request.Builder commit, String location) {
+    Write.Builder write = commit.getWriteBuilder();
+    if (write.hasPut()) {
+      write.getPutBuilder().getRecordBuilder().setLocation(ByteString.copyFromUtf8(location));
+    } else {
+      write.getPutPartBuilder().getPartBuilder().setLocation(ByteString.copyFromUtf8(location));
+    }
+    return commit.build();
   }
 
   /** Without counts, no blob would ever be freed. Only an empty bucket can begin to count. */
-  private void requireCounts(String bucket) {
+  private BucketDetails requireCounts(String bucket) {
     try {
-      if (!metadata.describeBucket(bucket).value().countsBlobs()) {
+      BucketDetails details = metadata.describeBucket(bucket).value();
+      if (!details.countsBlobs()) {
         metadata.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
       }
+      return details;
     } catch (QuarryException e) {
       if (e.code() != ErrorCode.BUCKET_NOT_EMPTY) {
         throw e;
@@ -186,23 +159,20 @@ public final class ObjectStore implements DataLayer {
     }
   }
 
-  private void abort(Upload staging) {
-    try {
-      metadata.uploads().abort(staging);
-    } catch (QuarryException _) {
-      // It has ended already, or the collector will abort it once it is old.
-    }
-  }
-
   /** Aborts the staging uploads that began before a time. The log orders that against a commit. */
   void abortStaging(String bucket, long beforeMs) {
-    for (UploadPage page : metadata.uploads().list(bucket, "")) {
-      for (ObjectRecord upload : page.getUploadsList()) {
-        if (upload.getAttributes().equals(STAGING) && upload.getModifiedMs() < beforeMs) {
-          abort(new Upload(bucket, upload.getKey().toStringUtf8(), upload.getUploadId()));
-        }
-      }
-    }
+    openUploads(bucket)
+        .filter(upload -> Staging.isStaging(upload) && upload.getModifiedMs() < beforeMs)
+        .forEach(
+            upload ->
+                Staging.abort(
+                    metadata.uploads(),
+                    new Upload(bucket, upload.getKey().toStringUtf8(), upload.getUploadId())));
+  }
+
+  private Stream<ObjectRecord> openUploads(String bucket) {
+    return StreamSupport.stream(metadata.uploads().list(bucket, "").spliterator(), false)
+        .flatMap(page -> page.getUploadsList().stream());
   }
 
   @Override
@@ -293,7 +263,7 @@ public final class ObjectStore implements DataLayer {
         return forward(create.build());
       } else if (write.hasBeginUpload()) {
         requireCounts(write.getBucket());
-      } else if (write.hasDeleteBucket() && hasNoRecord(write.getBucket())) {
+      } else if (write.hasDeleteBucket() && onlyStagingKeepsBucket(request)) {
         abortStaging(write.getBucket(), Long.MAX_VALUE);
       }
       return forward(request);
@@ -302,16 +272,28 @@ public final class ObjectStore implements DataLayer {
     }
   }
 
-  private boolean hasNoRecord(String bucket) {
-    ListQuery first = ListQuery.of(bucket).maxKeys(1);
-    return isVersioned(bucket)
-        ? metadata.versions().list(first).versions().isEmpty()
-        : metadata.list(first).objects().isEmpty();
-  }
-
-  /** A bucket that has been versioned stays so. */
-  boolean isVersioned(String bucket) {
-    return metadata.describeBucket(bucket).value().versioning() != Versioning.UNVERSIONED;
+  /** Whether the leader would delete the bucket, were it not for uploads that no caller sees. */
+  private boolean onlyStagingKeepsBucket(Request delete) {
+    String bucket = delete.getWrite().getBucket();
+    try {
+      BucketDetails details = metadata.describeBucket(bucket).value();
+      boolean isOperators =
+          !details.owner().isEmpty()
+              || details.quotaBytes().isPresent()
+              || details.quotaObjects().isPresent();
+      ListQuery first = ListQuery.of(bucket).maxKeys(1);
+      return !(isOperators && delete.getCallerBucketsCount() > 0)
+          && (details.versioning() == Versioning.UNVERSIONED
+              ? metadata.list(first).objects().isEmpty()
+              : metadata.versions().list(first).versions().isEmpty())
+          && openUploads(bucket).allMatch(Staging::isStaging);
+    } catch (QuarryException e) {
+      if (e.code() != ErrorCode.NO_SUCH_BUCKET) {
+        throw e;
+      }
+      // An earlier attempt may have deleted it, which only the leader knows.
+      return false;
+    }
   }
 
   /** Hides staging uploads, which a job that cleans up after itself would abort. */
@@ -325,7 +307,7 @@ public final class ObjectStore implements DataLayer {
       UploadPage all = UploadPage.parseFrom(reply.getBody());
       UploadPage.Builder shown = all.toBuilder().clearUploads();
       all.getUploadsList().stream()
-          .filter(upload -> !upload.getAttributes().equals(STAGING))
+          .filter(upload -> !Staging.isStaging(upload))
           .forEach(shown::addUploads);
       if (shown.getUploadsCount() > 0 || all.getContinuationToken().isEmpty()) {
         return reply.toBuilder().setBody(shown.build().toByteString()).build();
@@ -345,14 +327,13 @@ public final class ObjectStore implements DataLayer {
   /** For a failure before the commit, which has therefore not happened and may be retried. */
   private static Reply replyOf(QuarryException e) {
     boolean isTemporary =
-        e.code() == ErrorCode.OUTCOME_UNKNOWN || e.code() == ErrorCode.NO_SUCH_UPLOAD;
+        e.code() == ErrorCode.OUTCOME_UNKNOWN
+            || e.code() == ErrorCode.NO_SUCH_UPLOAD
+            || e.isUnheldLocation();
     return Reply.newBuilder()
         .setError(isTemporary ? ErrorCode.UNAVAILABLE : e.code())
         .setMessage(String.valueOf(e.getMessage()))
-        .setCause(
-            e.isQuotaExceeded()
-                ? Cause.QUOTA_EXCEEDED
-                : e.isUnknownStorageClass() ? Cause.UNKNOWN_STORAGE_CLASS : Cause.NO_CAUSE)
+        .setCause(e.isUnknownStorageClass() ? Cause.UNKNOWN_STORAGE_CLASS : Cause.NO_CAUSE)
         .build();
   }
 }

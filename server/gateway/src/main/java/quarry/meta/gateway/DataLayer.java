@@ -10,24 +10,27 @@ import quarry.meta.protocol.wire.Write;
 
 /**
  * The part of an object store that keeps bytes, behind a {@link StoreApi}. Its requests are already
- * authorized. Each method may block, and is called by many threads.
+ * authorized, and a write must reach the leader with all its fields, which carry the caller's
+ * deadline and limits. Each method may block, and is called by many threads.
  */
 public interface DataLayer {
   /** Makes the request that commits a body. */
   interface Commit {
     /**
-     * Returns it without its write. It has the caller's idempotency key and deadline, so that a
-     * late attempt cannot undo a later write. Call it just before the request is sent.
+     * Returns the put or part with the body's size and etag, but no location. It has the caller's
+     * idempotency key, deadline and limits, so that a late attempt cannot undo a later write. Call
+     * it once the body has ended, and just before the request is sent.
      */
-    Request.Builder request(String etag) throws IOException;
+    Request.Builder request() throws IOException;
   }
 
   /** Carries out a request that moves no bytes. */
   Reply send(Request request) throws IOException;
 
   /**
-   * Stores the bytes of a put or of a part, whose size is set, and commits them under their MD5.
-   * The stream throws in place of ending if they are not what the caller sent.
+   * Stores the bytes of a put or of a part, and commits them. The write has their size if the
+   * caller has stated it, and otherwise 0. The stream throws in place of ending if they are not
+   * what the caller sent.
    */
   Reply write(Write write, InputStream data, Commit commit) throws IOException;
 

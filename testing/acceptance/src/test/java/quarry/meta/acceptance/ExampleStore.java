@@ -3,6 +3,7 @@ package quarry.meta.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import example.store.AccessKeys;
 import example.store.BlobFolder;
 import example.store.Collector;
@@ -26,6 +27,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Session;
 import quarry.meta.gateway.S3Api;
 import quarry.meta.gateway.StoreApi;
+import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.PartPage;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -48,10 +50,15 @@ final class ExampleStore implements AutoCloseable {
 
   /** Takes any free port for port 0. */
   ExampleStore(QuarryClient client, Path folder, AccessKeys keys, int port) throws IOException {
+    this(client, folder, keys, port, ObjectStore.RENEWAL_PERIOD);
+  }
+
+  ExampleStore(QuarryClient client, Path folder, AccessKeys keys, int port, Duration renewalPeriod)
+      throws IOException {
     this.client = client;
     this.folder = folder;
     blobs = BlobFolder.open(folder, BlobFolder.ownerName(client), mountOf(folder), false);
-    store = new ObjectStore(client, blobs, step -> onStep.accept(step));
+    store = new ObjectStore(client, blobs, renewalPeriod, step -> onStep.accept(step));
     StoreApi api = new StoreApi(new S3Api.Node("store", client.clusterId(), List::of), keys, store);
     server = new StoreServer(api, new InetSocketAddress("localhost", port), null);
     endpoint = URI.create("http://127.0.0.1:" + server.port());
@@ -142,7 +149,11 @@ final class ExampleStore implements AutoCloseable {
   }
 
   static Stream<String> locations(PartPage page) {
-    return page.getPartsList().stream().map(part -> part.getLocation().toStringUtf8());
+    return Stream.concat(
+            Stream.of(page.getRecord().getLocation()),
+            page.getPartsList().stream().map(Part::getLocation))
+        .filter(location -> !location.isEmpty())
+        .map(ByteString::toStringUtf8);
   }
 
   @Override

@@ -1,12 +1,17 @@
 package quarry.meta.acceptance;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import example.store.AccessKeys;
+import example.store.ObjectStore.Step;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -18,9 +23,14 @@ import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3Configuration;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /** Gives each test a new {@link ExampleStore} and a new bucket, on one small cluster. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -90,6 +100,72 @@ abstract class ExampleStoreFixture {
 
   final void awaitOnlyLiveBlobs() {
     ExampleStore.awaitOnlyLiveBlobs(client, store.folder, bucket);
+  }
+
+  final String begin(String key) {
+    return s3.createMultipartUpload(r -> r.bucket(bucket).key(key)).uploadId();
+  }
+
+  final CompletedPart putPart(S3Client via, String id, int number, byte[] data) {
+    String etag =
+        via.uploadPart(
+                r -> r.bucket(bucket).key("k").uploadId(id).partNumber(number),
+                RequestBody.fromBytes(data))
+            .eTag();
+    return CompletedPart.builder().partNumber(number).eTag(etag).build();
+  }
+
+  final String complete(String id, CompletedPart... parts) {
+    return s3.completeMultipartUpload(
+            r -> r.bucket(bucket).key("k").uploadId(id).multipartUpload(u -> u.parts(parts)))
+        .eTag();
+  }
+
+  final Socket sendPut(String key, int length, String body) throws IOException {
+    URI url = presignedPut(key);
+    Socket socket = new Socket(url.getHost(), url.getPort());
+    String request =
+        "PUT %s?%s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s"
+            .formatted(url.getRawPath(), url.getRawQuery(), url.getAuthority(), length, body);
+    socket.getOutputStream().write(request.getBytes(UTF_8));
+    return socket;
+  }
+
+  final URI presignedPut(String key) {
+    try (S3Presigner presigner =
+        S3Presigner.builder()
+            .endpointOverride(store.endpoint)
+            .region(Region.US_EAST_1)
+            .serviceConfiguration(S3Configuration.builder().pathStyleAccessEnabled(true).build())
+            .credentialsProvider(ExampleStore.keys(ProxySite.ACCESS_KEY))
+            .build()) {
+      return URI.create(
+          presigner
+              .presignPutObject(
+                  p -> p.signatureDuration(HOUR).putObjectRequest(r -> r.bucket(bucket).key(key)))
+              .url()
+              .toString());
+    }
+  }
+
+  final S3Client retrying() {
+    return ExampleStore.s3(store.endpoint)
+        .overrideConfiguration(c -> c.retryStrategy(AwsRetryStrategy.standardRetryStrategy()))
+        .build();
+  }
+
+  final void once(Step wanted, Runnable action) {
+    AtomicBoolean isDone = new AtomicBoolean();
+    store.onStep =
+        step -> {
+          if (step == wanted && !isDone.getAndSet(true)) {
+            action.run();
+          }
+        };
+  }
+
+  static void fail() {
+    throw new IllegalStateException("the test fails this write");
   }
 
   static void assertRefused(int status, ThrowingCallable call) {

@@ -17,20 +17,25 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.client.CopyOp;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.ObjectRecord;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -140,6 +145,29 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
 
     awaitOnlyLiveBlobs();
     assertThat(get("k")).isEqualTo("old");
+  }
+
+  @Test
+  void aWriterThatIsAliveKeepsItsUploadYoung() throws IOException {
+    stopStore();
+    AccessKeys keys = AccessKeys.of(ProxySite.ACCESS_KEY, ProxySite.SECRET);
+    store = new ExampleStore(client, store.folder, keys, 0, Duration.ZERO);
+    s3 = ExampleStore.s3(store.endpoint).build();
+    store.startCollector(HOUR);
+    List<ObjectRecord> open = new ArrayList<>();
+    store.onStep =
+        step -> {
+          if (step == Step.RECORDED || step == Step.SYNCED) {
+            client.uploads().list(bucket, "").forEach(page -> open.addAll(page.getUploadsList()));
+            store.awaitCollector();
+          }
+        };
+
+    put("k", "data");
+
+    assertThat(open).map(ObjectRecord::getUploadId).hasSize(2).doesNotHaveDuplicates();
+    awaitOnlyLiveBlobs();
+    assertThat(get("k")).isEqualTo("data");
   }
 
   @Test
@@ -333,6 +361,112 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
 
     assertThat(ExampleStore.blobs(store.folder, bucket))
         .containsExactlyInAnyOrderElementsOf(others);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"an object", "an old version"})
+  void aSweepKeepsWhatOnlyAnotherBucketHolds(String holder) throws IOException {
+    put("k", "data");
+    put("dead", "data");
+    String trash = bucket + "-trash";
+    s3.createBucket(r -> r.bucket(trash));
+    s3.putBucketVersioning(r -> r.bucket(trash).versioningConfiguration(c -> c.status("Enabled")));
+    client.withObjectModel().copy(trash, CopyOp.of("k", "k").from(bucket));
+    String kept = client.stat(bucket, "k").object().orElseThrow().location().toStringUtf8();
+    if (holder.equals("an old version")) {
+      s3.deleteObject(r -> r.bucket(trash).key("k"));
+    }
+    delete("k");
+    delete("dead");
+
+    store.startCollector(HOUR);
+    store.awaitCollector();
+
+    assertThat(ExampleStore.blobs(store.folder, bucket)).containsExactly(kept);
+  }
+
+  @Test
+  void aSweepWaitsForAMigrationThatKeepsBlobs() throws IOException {
+    put("dead", "data");
+    delete("dead");
+    put("k", "data");
+    byte[] location = client.stat(bucket, "k").object().orElseThrow().location().toByteArray();
+    String other = bucket + "-next";
+    s3.createBucket(r -> r.bucket(other));
+    client.migrations().begin(bucket);
+    delete("k");
+    try {
+      store.startCollector(HOUR);
+      // Other blobs are freed meanwhile, which shows that the collector is past its sweep.
+      AtomicInteger puts = new AtomicInteger();
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .pollInterval(Duration.ofSeconds(1))
+          .until(
+              () -> {
+                s3.putObject(r -> r.bucket(other).key("k"), RequestBody.fromBytes(DATA));
+                return ExampleStore.blobs(store.folder, other).size() < puts.incrementAndGet();
+              });
+      client.forImport().put(bucket, PutOp.of("row", DATA.length, "e").location(location));
+    } finally {
+      client.migrations().finish(bucket);
+    }
+
+    awaitOnlyLiveBlobs();
+    assertThat(get("row")).isEqualTo("data");
+  }
+
+  @Test
+  void aCursorThatCannotBeSavedStopsNoDelete() throws IOException {
+    put("k", "data");
+    store.startCollector(HOUR);
+    store.awaitCollector();
+    store.stopCollector();
+    Path next = store.folder.resolve(".cursor.next");
+    Files.deleteIfExists(next);
+    Files.createDirectory(next);
+    writeManyPagesOfChanges();
+    delete("k");
+
+    store.startCollector(HOUR);
+
+    awaitOnlyLiveBlobs();
+    Files.delete(next);
+    store.awaitCollector();
+  }
+
+  @Test
+  void norDoesABlobThatCannotBeDeleted() throws IOException {
+    put("stuck", "data");
+    store.startCollector(HOUR);
+    store.awaitCollector();
+    String stuck = ExampleStore.blobs(store.folder, bucket).getFirst();
+    Files.delete(store.folder.resolve(stuck));
+    Path obstacle = Files.createDirectories(store.folder.resolve(stuck).resolve("obstacle"));
+    put("k", "data");
+
+    delete("stuck");
+    delete("k");
+
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .until(() -> ExampleStore.blobs(store.folder, bucket).equals(List.of(stuck)));
+    store.stopCollector();
+    Files.delete(obstacle);
+    store.startCollector(HOUR);
+    awaitOnlyLiveBlobs();
+  }
+
+  private void writeManyPagesOfChanges() {
+    String busy = bucket + "-busy";
+    client.createBucket(busy);
+    for (int batch = 0; batch < 100; batch++) {
+      client.batch(
+          busy,
+          IntStream.range(0, 1000)
+              .mapToObj(key -> PutOp.of("key " + key, 1, UUID.randomUUID().toString()))
+              .toList());
+    }
   }
 
   @Test

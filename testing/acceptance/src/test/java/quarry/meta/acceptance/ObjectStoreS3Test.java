@@ -4,21 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import example.store.AccessKeys;
 import example.store.ObjectStore.Step;
 import java.io.IOException;
 import java.net.Socket;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -27,19 +27,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.CopyOp;
 import quarry.meta.client.PutOp;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3Configuration;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
-import software.amazon.awssdk.services.s3.presigner.S3Presigner;
 
 /** The store of examples/object-store, as the Java SDK sees it. */
 @Tag("slow")
@@ -54,25 +51,6 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
 
   private byte[] range(String key, String range) {
     return s3.getObjectAsBytes(r -> r.bucket(bucket).key(key).range(range)).asByteArray();
-  }
-
-  private String begin(String key) {
-    return s3.createMultipartUpload(r -> r.bucket(bucket).key(key)).uploadId();
-  }
-
-  private CompletedPart putPart(S3Client via, String id, int number, byte[] data) {
-    String etag =
-        via.uploadPart(
-                r -> r.bucket(bucket).key("k").uploadId(id).partNumber(number),
-                RequestBody.fromBytes(data))
-            .eTag();
-    return CompletedPart.builder().partNumber(number).eTag(etag).build();
-  }
-
-  private String complete(String id, CompletedPart... parts) {
-    return s3.completeMultipartUpload(
-            r -> r.bucket(bucket).key("k").uploadId(id).multipartUpload(u -> u.parts(parts)))
-        .eTag();
   }
 
   @ParameterizedTest
@@ -212,13 +190,46 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
     awaitOnlyLiveBlobs();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCompletionChecksItsPartsChecksums(boolean restarts) throws IOException {
+    String id = begin("k");
+    String etag =
+        s3.uploadPart(
+                r ->
+                    r.bucket(bucket)
+                        .key("k")
+                        .uploadId(id)
+                        .partNumber(1)
+                        .checksumAlgorithm(ChecksumAlgorithm.SHA256),
+                RequestBody.fromString("sent"))
+            .eTag();
+    if (restarts) {
+      stopStore();
+      AccessKeys keys = AccessKeys.of(ProxySite.ACCESS_KEY, ProxySite.SECRET);
+      store = new ExampleStore(client, store.folder, keys, 0);
+      s3 = ExampleStore.s3(store.endpoint).build();
+    }
+    CompletedPart.Builder part = CompletedPart.builder().partNumber(1).eTag(etag);
+    Base64.Encoder base64 = Base64.getEncoder();
+
+    part.checksumSHA256(base64.encodeToString(DigestUtils.sha256("meant")));
+    assertRefused(400, () -> complete(id, part.build()));
+    part.checksumSHA256(base64.encodeToString(DigestUtils.sha256("sent")))
+        .checksumCRC32("AAAAAA==");
+    assertRefused(400, () -> complete(id, part.build()));
+    complete(id, part.checksumCRC32(null).build());
+
+    assertThat(get("k")).isEqualTo("sent");
+  }
+
   @Test
   void aPartThatIsResentAndFailsLeavesTheEarlierOne() {
     store.startCollector(HOUR);
     String id = begin("k");
     CompletedPart part = putPart(s3, id, 1, "kept".getBytes(UTF_8));
     for (Step failing : List.of(Step.RECORDED, Step.SYNCED, Step.CHECKED)) {
-      once(failing, ObjectStoreS3Test::fail);
+      once(failing, ExampleStoreFixture::fail);
       assertRefused(500, () -> putPart(s3, id, 1, "lost".getBytes(UTF_8)));
     }
     store.awaitCollector();
@@ -345,13 +356,12 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
   }
 
   @Test
-  void aRecordThatNamesAnotherBucketsBlobNeitherServesNorFreesIt() {
+  void aRecordThatNamesAnotherBucketsBlobNeitherServesNorFreesIt() throws IOException {
     store.startCollector(HOUR);
     put("k", "data");
     String own = bucket + "-next";
     s3.createBucket(r -> r.bucket(own));
-    String location =
-        ExampleStore.locations(client.uploads().parts(bucket, "k")).findFirst().orElseThrow();
+    String location = ExampleStore.blobs(store.folder, bucket).getFirst();
     client.copy(own, CopyOp.of("k", "copied").from(bucket));
     client.put(own, PutOp.of("named", 4, "e").location(location.getBytes(UTF_8)));
     List<String> disguises =
@@ -519,52 +529,5 @@ class ObjectStoreS3Test extends ExampleStoreFixture {
             .PUT(HttpRequest.BodyPublishers.ofString("first"))
             .build();
     return http.sendAsync(request, HttpResponse.BodyHandlers.discarding()).join().statusCode();
-  }
-
-  private Socket sendPut(String key, int length, String body) throws IOException {
-    URI url = presignedPut(key);
-    Socket socket = new Socket(url.getHost(), url.getPort());
-    String request =
-        "PUT %s?%s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s"
-            .formatted(url.getRawPath(), url.getRawQuery(), url.getAuthority(), length, body);
-    socket.getOutputStream().write(request.getBytes(UTF_8));
-    return socket;
-  }
-
-  private URI presignedPut(String key) {
-    try (S3Presigner presigner =
-        S3Presigner.builder()
-            .endpointOverride(store.endpoint)
-            .region(Region.US_EAST_1)
-            .serviceConfiguration(S3Configuration.builder().pathStyleAccessEnabled(true).build())
-            .credentialsProvider(ExampleStore.keys(ProxySite.ACCESS_KEY))
-            .build()) {
-      return URI.create(
-          presigner
-              .presignPutObject(
-                  p -> p.signatureDuration(HOUR).putObjectRequest(r -> r.bucket(bucket).key(key)))
-              .url()
-              .toString());
-    }
-  }
-
-  private S3Client retrying() {
-    return ExampleStore.s3(store.endpoint)
-        .overrideConfiguration(c -> c.retryStrategy(AwsRetryStrategy.standardRetryStrategy()))
-        .build();
-  }
-
-  private void once(Step wanted, Runnable action) {
-    AtomicBoolean isDone = new AtomicBoolean();
-    store.onStep =
-        step -> {
-          if (step == wanted && !isDone.getAndSet(true)) {
-            action.run();
-          }
-        };
-  }
-
-  private static void fail() {
-    throw new IllegalStateException("the test fails this write");
   }
 }

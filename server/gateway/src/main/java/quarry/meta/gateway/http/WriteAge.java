@@ -136,7 +136,7 @@ public final class WriteAge extends ChannelInboundHandlerAdapter {
   /** The age of a request whose time began as given. May throw a refusal. */
   long nanos(long startedAt, HttpRequest head) {
     long waited = Math.max(System.nanoTime() - startedAt, silenceNanos());
-    return Math.max(waited, ALL_NANOS - nanosUntilDeadline(head));
+    return Math.max(waited, nanosByDeadline(head));
   }
 
   /**
@@ -157,6 +157,14 @@ public final class WriteAge extends ChannelInboundHandlerAdapter {
 
   private static long later(long one, long other) {
     return one - other > 0 ? one : other;
+  }
+
+  /**
+   * The age at which a write's time ends with its stated deadline: 0 if it has none, or a distant
+   * one, and all its time if that has passed. Refuses a malformed header. Any thread may ask.
+   */
+  public static long nanosByDeadline(HttpRequest head) {
+    return Math.max(0, ALL_NANOS - nanosUntilDeadline(head));
   }
 
   private static long nanosUntilDeadline(HttpRequest head) {

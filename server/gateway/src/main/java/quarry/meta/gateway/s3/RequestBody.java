@@ -119,6 +119,11 @@ final class RequestBody extends InputStream {
     }
   }
 
+  /** At the end: the {@code x-amz-checksum-} headers and trailer that the body has matched. */
+  Map<String, String> checksums() {
+    return Map.copyOf(claimed);
+  }
+
   /** Repeats the checksums that the body has matched. */
   Response echoChecksums(Response response) {
     claimed.forEach(response::add);

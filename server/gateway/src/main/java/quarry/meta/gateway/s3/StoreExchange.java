@@ -11,17 +11,20 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.Credentials.Rights;
 import quarry.meta.gateway.DataLayer;
 import quarry.meta.gateway.http.Exchange;
-import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Responder;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.gateway.http.StreamingConnection;
+import quarry.meta.gateway.http.WriteAge;
+import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Idempotency;
 import quarry.meta.protocol.wire.LeaderTime;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
 
 /**
  * One request to a store. Its calls block, and its response is kept until the operation has ended.
@@ -34,9 +37,13 @@ final class StoreExchange implements Responder, Closeable {
    */
   private static final String TOKEN_PREFIX = "store.";
 
+  private static final Reply TOO_LATE =
+      Replies.unavailable("the request has run out of time, or its caller has gone");
+
   private final StreamingConnection.StreamedRequest http;
   private final Rights rights;
   private final DataLayer data;
+  private boolean hasSentKey;
   private @Nullable Response response;
   private InputStream content = InputStream.nullInputStream();
 
@@ -74,10 +81,16 @@ final class StoreExchange implements Responder, Closeable {
     return reply.getBody();
   }
 
-  Reply send(Request request) throws IOException {
-    admit(request);
+  static Request requestOf(Write write, @Nullable Idempotency key) {
+    Request.Builder request = Request.newBuilder().setWrite(write);
+    return (key == null ? request : request.setIdempotency(key)).build();
+  }
+
+  Reply send(Request asked) throws IOException {
+    Request request = rights.admit(asked);
     if (request.hasWrite()) {
-      return data.send(whileCallerWaits(null).mergeFrom(request).build());
+      Request.Builder dated = dated(request);
+      return dated == null ? TOO_LATE : data.send(dated.build());
     } else if (!request.hasListObjects()) {
       return data.send(request);
     }
@@ -97,21 +110,38 @@ final class StoreExchange implements Responder, Closeable {
     return reply.toBuilder().setBody(page.build().toByteString()).build();
   }
 
-  void admit(Request request) {
-    rights.admit(request);
+  /** Refuses a write before the work that it needs, if it could not be sent now. */
+  void admit(Write write) {
+    toCommit(requestOf(write, null));
+  }
+
+  /** Returns a write as {@link #send} would pass it on, for the data layer to send at once. */
+  Request.Builder toCommit(Request write) {
+    Request.Builder dated = dated(rights.admit(write));
+    if (dated == null) {
+      throw ReplyErrors.toRefusal(TOO_LATE);
+    }
+    return dated;
   }
 
   /**
-   * Begins a request for a write, unless its caller has given up. The leader's deadline counts from
-   * before that check, so the write is not decided more than 5 s after the caller has gone.
+   * Null if the caller has gone, or its deadline has passed. The leader's bound counts from before
+   * those checks, so the write is decided by that deadline, and within 5 s after the caller has
+   * gone. A body may take any time until then.
    */
-  Request.Builder whileCallerWaits(@Nullable Idempotency key) {
-    Request.Builder request =
-        Request.newBuilder().setDecideBy(LeaderTime.newBuilder().setClock(System.nanoTime()));
-    if (http.hasCallerGone()) {
-      throw new Refusal(503, "Unavailable", "the caller has gone");
+  private Request.@Nullable Builder dated(Request write) {
+    long now = System.nanoTime();
+    long ageNanos = WriteAge.nanosByDeadline(head());
+    if (ageNanos >= Limits.HTTP_WRITE_TIME.toNanos() || http.hasCallerGone()) {
+      return null;
     }
-    return key == null ? request : request.setIdempotency(key);
+    hasSentKey |= write.hasIdempotency();
+    return write.toBuilder().setDecideBy(LeaderTime.newBuilder().setClock(now - ageNanos));
+  }
+
+  /** Whether a write has gone to the leader under the key of the caller's call. */
+  boolean hasSentKey() {
+    return hasSentKey;
   }
 
   @Override

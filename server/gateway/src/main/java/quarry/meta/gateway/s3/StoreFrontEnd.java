@@ -18,10 +18,12 @@ public final class StoreFrontEnd implements StreamingConnection.Handler {
 
   private final S3FrontEnd common;
   private final DataLayer data;
+  private final PartChecksums checksums;
 
-  public StoreFrontEnd(S3FrontEnd common, DataLayer data) {
+  public StoreFrontEnd(S3FrontEnd common, DataLayer data, PartChecksums checksums) {
     this.common = common;
     this.data = data;
+    this.checksums = checksums;
   }
 
   @Override
@@ -60,8 +62,8 @@ public final class StoreFrontEnd implements StreamingConnection.Handler {
 
   private void run(S3Call call, StoreExchange exchange, RequestBody payload) throws IOException {
     Operation operation = call.request().operation();
-    StoreObjects objects = new StoreObjects(call, exchange, data);
-    StoreUploads uploads = new StoreUploads(call, exchange);
+    StoreObjects objects = new StoreObjects(call, exchange, data, checksums);
+    StoreUploads uploads = new StoreUploads(call, exchange, data, checksums);
     if (operation == Operation.PUT_OBJECT || operation == Operation.UPLOAD_PART) {
       objects.put(payload);
       return;

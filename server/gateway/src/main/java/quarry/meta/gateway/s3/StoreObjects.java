@@ -6,38 +6,30 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.gateway.DataLayer;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.ReplyErrors;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.gateway.http.UploadIds;
+import quarry.meta.gateway.s3.StoreRetries.CallKey;
 import quarry.meta.protocol.RecordTests;
-import quarry.meta.protocol.StorageClasses;
-import quarry.meta.protocol.WriteConditions;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Copy;
-import quarry.meta.protocol.wire.ErrorCode;
-import quarry.meta.protocol.wire.Idempotency;
-import quarry.meta.protocol.wire.ListParts;
 import quarry.meta.protocol.wire.ObjectRecord;
-import quarry.meta.protocol.wire.Part;
-import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.Put;
-import quarry.meta.protocol.wire.PutPart;
+import quarry.meta.protocol.wire.RecordTest;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
 /** The operations in which a store moves bytes. One instance serves one request. */
 final class StoreObjects {
-  /** As in S3, for one put or part. */
-  private static final long MAX_BYTES = 5L << 30;
-
   /** The object was written again between the stat and the opening of its blobs. */
   private static final class Replaced extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -49,15 +41,19 @@ final class StoreObjects {
   private final S3Request request;
   private final StoreExchange exchange;
   private final DataLayer data;
+  private final PartChecksums checksums;
+  private final StoreRetries retries;
 
   /** The last record whose bytes could not be opened. */
   private @Nullable ObjectRecord replaced;
 
-  StoreObjects(S3Call call, StoreExchange exchange, DataLayer data) {
+  StoreObjects(S3Call call, StoreExchange exchange, DataLayer data, PartChecksums checksums) {
     this.call = call;
     this.request = call.request();
     this.exchange = exchange;
     this.data = data;
+    this.checksums = checksums;
+    this.retries = new StoreRetries(request, exchange);
   }
 
   void get() {
@@ -105,16 +101,41 @@ final class StoreObjects {
 
   /** PutObject and UploadPart. */
   void put(RequestBody payload) throws IOException {
-    String decoded = request.get(RequestField.DECODED_LENGTH);
-    if (decoded == null
-        ? HttpUtil.isTransferEncodingChunked(exchange.head())
-        : !decoded.matches("[0-9]{1,18}")) {
-      throw new Refusal(411, "MissingContentLength", "the body's length must be stated");
+    StoreBody body = new StoreBody(payload, statedSize());
+    Write write = writeOf(S3Writes.described(request));
+    exchange.admit(write);
+    CallKey key =
+        () -> {
+          String etag = body.etag();
+          return SdkCalls.identify(call, body.sized(write), etag);
+        };
+    Stored stored;
+    try {
+      stored = store(write, body, key);
+    } catch (Refusal refusal) {
+      throw retries.confirm(refusal, key);
     }
-    long size =
-        decoded == null ? HttpUtil.getContentLength(exchange.head(), 0L) : Long.parseLong(decoded);
-    Stored stored = store(S3Writes.described(request).setSize(size), payload);
+    if (write.hasPutPart()) {
+      long id = write.getPutPart().getUploadId();
+      payload
+          .checksums()
+          .forEach(
+              (header, value) ->
+                  checksums.remember(new PartChecksums.Key(id, stored.etag(), header), value));
+    }
     call.respond(VersionHeaders.add(stored.result(), S3Writes.stored(stored.etag(), payload)));
+  }
+
+  private OptionalLong statedSize() {
+    String decoded = request.get(RequestField.DECODED_LENGTH);
+    if (decoded == null) {
+      return HttpUtil.isTransferEncodingChunked(exchange.head())
+          ? OptionalLong.empty()
+          : OptionalLong.of(HttpUtil.getContentLength(exchange.head(), 0L));
+    } else if (!decoded.matches("[0-9]{1,18}")) {
+      throw new Refusal(411, "MissingContentLength", RequestField.DECODED_LENGTH + " is no length");
+    }
+    return OptionalLong.of(Long.parseLong(decoded));
   }
 
   /** CopyObject and UploadPartCopy. Only the records of one bucket share a blob. */
@@ -125,16 +146,36 @@ final class StoreObjects {
       new ObjectCopy(call).start();
       return;
     }
+    Write asked = writeOf(S3Writes.described(request));
+    exchange.admit(asked);
+    RecordTest test = ReadConditions.OF_COPY_SOURCE.forWrite(request).build();
+    // From the request alone, since the source can change between two attempts.
+    String origin =
+        Stream.of(
+                RequestField.COPY_SOURCE,
+                RequestField.SOURCE_RANGE,
+                RequestField.METADATA_DIRECTIVE)
+            .map(request::getOrEmpty)
+            .collect(Collectors.joining("\n"));
+    CallKey key = () -> SdkCalls.identify(call, asked.toBuilder().setTest(test).build(), origin);
+    try {
+      copyBytes(from, test, key);
+    } catch (Refusal refusal) {
+      throw retries.confirm(refusal, key);
+    }
+  }
+
+  private void copyBytes(Target from, RecordTest test, CallKey key) throws IOException {
     while (true) {
       ObjectRecord source = statSource(from);
-      if (!RecordTests.meetsConditions(
-          ReadConditions.OF_COPY_SOURCE.forWrite(request).build(), source)) {
+      if (!RecordTests.meetsConditions(test, source)) {
         throw Refusal.preconditionFailed();
       }
       ByteRange range = sourceRange(source.getSize());
       try (InputStream bytes = open(from.bucket(), source, range)) {
         if (bytes != null) {
-          Stored stored = store(describeCopy(source).setSize(range.length()), bytes);
+          StoreBody body = new StoreBody(bytes, OptionalLong.of(range.length()));
+          Stored stored = store(writeOf(describeCopy(source)), body, key);
           call.respond(ObjectCopy.result(request, stored.result(), stored.etag()));
           return;
         }
@@ -187,11 +228,8 @@ final class StoreObjects {
                 .toList());
   }
 
-  /** Stores the bytes as the request's object, or as a part of its upload. */
-  private Stored store(ObjectRecord.Builder record, InputStream bytes) throws IOException {
-    if (record.getSize() > MAX_BYTES) {
-      throw new Refusal(400, "EntityTooLarge", "a put or a part takes up to 5 GiB");
-    }
+  /** Returns the put of the request's object, or of a part of its upload, without a size. */
+  private Write writeOf(ObjectRecord.Builder record) {
     Write.Builder write = Write.newBuilder().setBucket(request.bucket());
     if (request.has(RequestField.UPLOAD_ID)) {
       write
@@ -199,35 +237,37 @@ final class StoreObjects {
           .setKey(request.key())
           .setUploadId(UploadIds.parse(request.getOrEmpty(RequestField.UPLOAD_ID)))
           .getPartBuilder()
-          .setNumber(request.count(RequestField.PART_NUMBER, 0))
-          .setSize(record.getSize());
+          .setNumber(request.count(RequestField.PART_NUMBER, 0));
     } else {
       write.setPut(conditions(request).setRecord(record));
     }
-    Request asked = Request.newBuilder().setWrite(write).build();
-    exchange.admit(asked);
-    AtomicReference<String> etag = new AtomicReference<>("");
+    return write.build();
+  }
+
+  private Stored store(Write write, StoreBody body, CallKey key) throws IOException {
     Reply reply =
-        data.write(
-            asked.getWrite(),
-            bytes,
-            md5 -> {
-              etag.set(md5);
-              return exchange.whileCallerWaits(SdkCalls.identify(call, asked.getWrite(), md5));
-            });
-    if (reply.getError() == ErrorCode.OK) {
-      return new Stored(etag.get(), WriteResult.parseFrom(reply.getBody()));
+        data.write(body.sized(write), body, () -> exchange.toCommit(commitOf(write, body, key)));
+    WriteResult result =
+        switch (reply.getError()) {
+          case OK -> WriteResult.parseFrom(reply.getBody());
+          case OUTCOME_UNKNOWN -> retries.repeat(commitOf(write, body, key));
+          default -> null;
+        };
+    if (result == null) {
+      throw ReplyErrors.toRefusal(StoreExchange.requestOf(write, null), reply);
     }
-    WriteResult repeated =
-        reply.getError() != ErrorCode.OUTCOME_UNKNOWN || etag.get().isEmpty()
-            ? null
-            : write.hasPut()
-                ? repeat(asked.getWrite(), etag.get())
-                : repeat(write.getPutPart(), etag.get());
-    if (repeated == null) {
-      throw ReplyErrors.toRefusal(asked, reply);
+    return new Stored(body.etag(), result);
+  }
+
+  private static Request commitOf(Write write, StoreBody body, CallKey key) throws IOException {
+    String etag = body.etag();
+    Write.Builder whole = body.sized(write).toBuilder();
+    if (write.hasPut()) {
+      whole.getPutBuilder().getRecordBuilder().setEtag(etag);
+    } else {
+      whole.getPutPartBuilder().getPartBuilder().setEtag(etag);
     }
-    return new Stored(etag.get(), repeated);
+    return StoreExchange.requestOf(whole.build(), key.get());
   }
 
   /** Those of a put, or of the completion of an upload. */
@@ -242,67 +282,5 @@ final class StoreObjects {
       throw Refusal.notImplemented("an If-Match on a write other than * or one strong etag");
     }
     return put.setIfMatch(etag);
-  }
-
-  /**
-   * The leader lets an SDK's retry change nothing, and cannot see that two attempts have the same
-   * bytes in different blobs. If the key already holds what the put would leave, this method asks
-   * to renew that record under the call's id, and returns the result. The leader refuses that if it
-   * would keep a second version. A condition must not be won twice, so a conditional put's outcome
-   * stays unknown.
-   */
-  private @Nullable WriteResult repeat(Write write, String etag) throws IOException {
-    Put put = write.getPut();
-    Idempotency key = SdkCalls.identify(call, write, etag);
-    if (key == null || WriteConditions.areIn(write)) {
-      return null;
-    }
-    Stat.Builder stat = Stat.newBuilder().setBucket(request.bucket()).setKey(request.key());
-    Reply reply = exchange.send(Request.newBuilder().setStat(stat).build());
-    if (reply.getError() != ErrorCode.OK) {
-      return null;
-    }
-    ObjectRecord found = ObjectRecord.parseFrom(reply.getBody());
-    ObjectRecord wanted = put.getRecord();
-    boolean isSame =
-        found.getEtag().equals(etag)
-            && found.getSize() == wanted.getSize()
-            && found.getContentType().equals(wanted.getContentType())
-            && found.getUserMetadataList().equals(wanted.getUserMetadataList())
-            && StorageClasses.of(found).equals(StorageClasses.of(wanted));
-    if (!isSame) {
-      return null;
-    }
-    Write.Builder renew = Write.newBuilder().setBucket(request.bucket());
-    renew
-        .getCopyBuilder()
-        .setKey(request.key())
-        .setTo(request.key())
-        .setIfVersion(found.getVersion());
-    Reply renewed = exchange.send(Request.newBuilder().setWrite(renew).setIdempotency(key).build());
-    return renewed.getError() == ErrorCode.OK ? WriteResult.parseFrom(renewed.getBody()) : null;
-  }
-
-  /** The same for a part. The result has its upload's time. */
-  private @Nullable WriteResult repeat(PutPart put, String etag) throws IOException {
-    int number = put.getPart().getNumber();
-    ListParts.Builder list =
-        ListParts.newBuilder()
-            .setBucket(request.bucket())
-            .setKey(request.key())
-            .setUploadId(put.getUploadId())
-            .setAfterNumber(number - 1)
-            .setMaxParts(1);
-    Reply reply = exchange.send(Request.newBuilder().setListParts(list).build());
-    if (reply.getError() != ErrorCode.OK) {
-      return null;
-    }
-    PartPage page = PartPage.parseFrom(reply.getBody());
-    for (Part part : page.getPartsList()) {
-      if (part.getNumber() == number && part.getEtag().equals(etag)) {
-        return VersionHeaders.resultOf(page.getRecord());
-      }
-    }
-    return null;
   }
 }
