@@ -15,6 +15,7 @@ import quarry.meta.namespace.state.LastMigration;
 import quarry.meta.namespace.state.RemovedBuckets;
 import quarry.meta.namespace.state.Settings;
 import quarry.meta.protocol.ListingMark;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.BucketRecord;
 import quarry.meta.protocol.wire.Change;
@@ -29,7 +30,9 @@ import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.SeenDeletes;
+import quarry.meta.protocol.wire.Tombstone.Removed;
 import quarry.meta.protocol.wire.Tombstones;
+import quarry.meta.protocol.wire.Versioning;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.protocol.wire.WriteResult;
 
@@ -89,6 +92,60 @@ class DeleteTrackingTest {
     batch.getBatchBuilder().addOpsBuilder(0).setDelete(marker("free", 5).getDelete());
 
     assertThat(node.write(batch).getError()).isEqualTo(ErrorCode.OK);
+  }
+
+  @Test
+  void aTombstoneSaysTheMostThatItsKeysDeletesHaveRemovedForGood() {
+    node.write(Requests.versioning(Versioning.VERSIONING_ENABLED));
+    node.write(begin());
+    long marker = versionOf(Requests.delete("stored"));
+    assertThat(removed("stored")).isEqualTo(Removed.NOTHING);
+
+    node.write(deleteVersion("stored", marker));
+    assertThat(removed("stored")).isEqualTo(Removed.ONLY_MARKERS);
+    node.write(rename("stored", "other"));
+    assertThat(removed("stored")).isEqualTo(Removed.ONLY_MARKERS);
+
+    node.write(deleteVersion("stored", VersionIds.NULL));
+    node.write(Requests.delete("stored"));
+    assertThat(removed("stored")).isEqualTo(Removed.OBJECTS);
+    node.write(deleteVersion("free", marker));
+    assertThat(removed("free")).isEqualTo(Removed.OBJECTS);
+  }
+
+  @Test
+  void aDeleteInASuspendedBucketRemovesItsNullVersionForGood() {
+    node.write(Requests.versioning(Versioning.VERSIONING_SUSPENDED));
+    node.write(begin());
+    Write.Builder batch = Requests.write();
+    for (String key : keys(999)) {
+      batch.getBatchBuilder().addOpsBuilder().setDelete(Requests.delete(key).getDelete());
+    }
+    batch.getBatchBuilder().addOpsBuilder().setDelete(Requests.delete("stored").getDelete());
+
+    assertThat(node.write(batch).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(removed("stored")).isEqualTo(Removed.OBJECTS);
+    assertThat(removed("key-7")).isEqualTo(Removed.NOTHING);
+    assertThat(node.write(batch).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(removed("stored")).isEqualTo(Removed.OBJECTS);
+    assertThat(removed("key-7")).isEqualTo(Removed.ONLY_MARKERS);
+    assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
+  }
+
+  @Test
+  void aVersionedBucketsMigrationLeavesIdsBeneathItsClientsWrites() {
+    node.write(begin());
+    assertThat(read(node).getTracking().getIsFirst()).isTrue();
+    assertThat(read(node).getTracking().getReservedThrough()).isZero();
+    finish();
+    node.write(Requests.versioning(Versioning.VERSIONING_ENABLED));
+
+    long start = versionOf(begin());
+
+    assertThat(read(node).getTracking().getIsFirst()).isFalse();
+    assertThat(read(node).getTracking().getReservedThrough())
+        .isEqualTo(start + VersionIds.IMPORT_ROOM)
+        .isLessThan(versionOf(Requests.put("stored", "later")));
   }
 
   @Test
@@ -296,6 +353,20 @@ class DeleteTrackingTest {
       steps++;
     } while (step.getResumeAt() != 0);
     return steps;
+  }
+
+  private long versionOf(Write.Builder write) {
+    return Requests.body(node.write(write), WriteResult.parser()).getVersion();
+  }
+
+  private Removed removed(String key) {
+    return read(node, key).getTombstones(0).getRemoved();
+  }
+
+  private static Write.Builder deleteVersion(String key, long id) {
+    Write.Builder write = Requests.delete(key);
+    write.getDeleteBuilder().setVersionId(id);
+    return write;
   }
 
   private static String[] keys(int count) {

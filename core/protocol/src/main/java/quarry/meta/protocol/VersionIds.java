@@ -11,6 +11,9 @@ public final class VersionIds {
   /** An import cannot push the cluster's versions to where JSON's readers round them. */
   public static final long MAX_RESERVED = (1L << 52) - 1;
 
+  /** The start of a versioned bucket's migration leaves so many ids for imported versions. */
+  public static final long IMPORT_ROOM = 1 << 20;
+
   private static final Pattern FORM = Pattern.compile("[1-9][0-9]{0,17}");
 
   private VersionIds() {}

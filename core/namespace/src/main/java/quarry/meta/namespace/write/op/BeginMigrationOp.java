@@ -10,17 +10,20 @@ import quarry.meta.namespace.write.WriteOp;
 import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Versioning;
 
 /** Makes a bucket's deletes leave tombstones. The outcome's time is since when they do. */
 final class BeginMigrationOp implements WriteOp {
   private final RowKey bucket;
   private final DeleteTracker deletes;
+  private final ObjectRow anyKey;
   private final boolean isOfNewBucket;
 
   BeginMigrationOp(ByteString bucket, BeginMigration begin) {
     this.isOfNewBucket = begin.getOfNewBucket();
     this.bucket = new RowKey(Keys.bucket(bucket));
     this.deletes = new DeleteTracker(bucket);
+    this.anyKey = new ObjectRow(bucket, ByteString.EMPTY);
   }
 
   @Override
@@ -40,7 +43,8 @@ final class BeginMigrationOp implements WriteOp {
     } else if (!exists && !deletes.mayHaveBeenRemoved(txn)) {
       return Outcome.refused(ErrorCode.NO_SUCH_BUCKET);
     }
-    DeleteTracking migration = deletes.begin(txn);
+    DeleteTracking migration =
+        deletes.begin(txn, exists && anyKey.versioning(txn) != Versioning.UNVERSIONED);
     return new Outcome(ErrorCode.OK, migration.getVersion(), migration.getSinceMs());
   }
 }

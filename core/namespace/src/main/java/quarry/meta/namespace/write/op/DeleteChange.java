@@ -6,6 +6,7 @@ import quarry.meta.namespace.write.Transaction;
 import quarry.meta.protocol.ListingMark;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Tombstone.Removed;
 
 /** Deletes an object. Without a condition, it succeeds on a missing key. */
 final class DeleteChange implements ObjectChange {
@@ -30,7 +31,7 @@ final class DeleteChange implements ObjectChange {
 
   @Override
   public void readAhead(Transaction txn) {
-    key.readToReplace(txn);
+    deletes.readToDelete(txn, delete.getKey(), key.removedByDelete(txn));
   }
 
   @Override
@@ -52,6 +53,7 @@ final class DeleteChange implements ObjectChange {
     }
     ErrorCode error = Conditions.check(delete, old);
     if (error == ErrorCode.OK) {
+      Removed removed = leavesOnlyTombstone() ? Removed.OBJECTS : key.removedByDelete(txn);
       if (!leavesOnlyTombstone()) {
         key.delete(txn, version, delete.getMarkerMs() != 0 ? delete.getMarkerMs() : txn.timeMs());
       }
@@ -61,7 +63,7 @@ final class DeleteChange implements ObjectChange {
       if (delete.hasMarkerMs()) {
         deletes.onMarker(txn, delete.getKey(), version, delete.getMarkerMs(), old == null);
       } else {
-        deletes.onKeyDeleted(txn, delete.getKey(), version);
+        deletes.onKeyDeleted(txn, delete.getKey(), version, removed);
       }
     }
     return error;

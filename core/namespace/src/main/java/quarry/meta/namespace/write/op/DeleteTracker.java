@@ -10,10 +10,12 @@ import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.protocol.ImportReceipts;
 import quarry.meta.protocol.ListingMark;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.DeleteTracking;
 import quarry.meta.protocol.wire.DeleteTracking.State;
 import quarry.meta.protocol.wire.SeenDeletes;
 import quarry.meta.protocol.wire.Tombstone;
+import quarry.meta.protocol.wire.Tombstone.Removed;
 
 /**
  * Keeps one bucket's {@link DeleteTracking} true. The invariant: while that row exists, every key
@@ -22,6 +24,9 @@ import quarry.meta.protocol.wire.Tombstone;
  * may begin while its bucket is missing, and the bucket that is then created takes it over.
  */
 final class DeleteTracker {
+  /** Any writer may begin migrations, and must not be able to use up the versions by that. */
+  private static final long NO_ROOM_FROM = 1L << 44;
+
   private final ByteString bucket;
   private final RowKey row;
 
@@ -58,13 +63,32 @@ final class DeleteTracker {
     txn.delete(row);
   }
 
-  /** A key that was free counts too: it may be in a file that has yet to be imported. */
-  void onKeyDeleted(Transaction txn, ByteString key, long version) {
-    if (state(txn) == State.MIGRATING) {
-      putTombstone(txn, key, Tombstone.newBuilder().setVersion(version).setTimeMs(txn.timeMs()));
-    } else {
-      txn.delete(row);
+  /** Reads what {@link #onKeyDeleted} needs, which for a plain bucket is nothing. */
+  void readToDelete(Transaction txn, ByteString key, Removed removed) {
+    if (removed != Removed.OBJECTS && state(txn) == State.MIGRATING) {
+      txn.load(List.of(TombstoneRows.key(bucket, key)));
     }
+  }
+
+  /** A key that was free counts too: it may be in a file that has yet to be imported. */
+  void onKeyDeleted(Transaction txn, ByteString key, long version, Removed removed) {
+    if (state(txn) != State.MIGRATING) {
+      txn.delete(row);
+      return;
+    }
+    Removed inAll = removed;
+    if (removed != Removed.OBJECTS) {
+      readToDelete(txn, key, removed);
+      Tombstone old = tombstone(txn, key);
+      if (old.getVersion() > tracking(txn).getVersion()
+          && old.getRemovedValue() < removed.getNumber()) {
+        inAll = old.getRemoved();
+      }
+    }
+    putTombstone(
+        txn,
+        key,
+        Tombstone.newBuilder().setVersion(version).setTimeMs(txn.timeMs()).setRemoved(inAll));
   }
 
   /** Leaves a trace in the log, so that undoing an earlier delete does not bring the key back. */
@@ -140,11 +164,17 @@ final class DeleteTracker {
   }
 
   /** Begins a migration unless one is under way, and returns it. */
-  DeleteTracking begin(Transaction txn) {
+  DeleteTracking begin(Transaction txn, boolean isVersioned) {
     long version = txn.newVersion();
     txn.setSettings(LastMigration.with(txn.settings(), version));
     if (state(txn) != State.MIGRATING) {
-      setMigrating(txn, txn.timeMs(), version);
+      DeleteTracking.Builder migration =
+          migration(txn.timeMs(), version).setIsFirst(state(txn) != State.UNTRACKED);
+      if (isVersioned && version < NO_ROOM_FROM) {
+        txn.skipVersionsThrough(version + VersionIds.IMPORT_ROOM);
+        migration.setReservedThrough(version + VersionIds.IMPORT_ROOM);
+      }
+      set(txn, migration);
     }
     return tracking(txn);
   }
@@ -153,17 +183,15 @@ final class DeleteTracker {
   void beginIfNameIsNew(Transaction txn) {
     DeleteTracking ofName = RemovedBuckets.trackingOfNew(txn.settings(), bucket);
     if (state(txn) != State.MIGRATING && ofName.getState() == State.NO_DELETES) {
-      setMigrating(txn, ofName.getSinceMs(), txn.newVersion());
+      set(txn, migration(ofName.getSinceMs(), txn.newVersion()).setIsFirst(true));
     }
   }
 
-  private void setMigrating(Transaction txn, long sinceMs, long version) {
-    set(
-        txn,
-        DeleteTracking.newBuilder()
-            .setState(State.MIGRATING)
-            .setSinceMs(sinceMs)
-            .setVersion(version));
+  private static DeleteTracking.Builder migration(long sinceMs, long version) {
+    return DeleteTracking.newBuilder()
+        .setState(State.MIGRATING)
+        .setSinceMs(sinceMs)
+        .setVersion(version);
   }
 
   /** Withdraws every claim that rests on tombstones, so that they may be removed. */

@@ -46,6 +46,9 @@ final class DeleteVersionChange implements ObjectChange {
   @Override
   public void readAhead(Transaction txn) {
     key.readToRemove(txn, ids);
+    if (!ids.isEmpty()) {
+      deletes.readToDelete(txn, delete.getKey(), key.removedWith(txn, ids));
+    }
   }
 
   @Override
@@ -63,8 +66,8 @@ final class DeleteVersionChange implements ObjectChange {
           && key.versioning(txn) == Versioning.UNVERSIONED) {
         deletes.onAbsentKeyDeleted(txn, delete.getKey());
       }
+      deletes.onKeyDeleted(txn, delete.getKey(), version, key.removedWith(txn, ids));
       key.removeVersions(txn, ids, version);
-      deletes.onKeyDeleted(txn, delete.getKey(), version);
     }
     return error;
   }

@@ -19,6 +19,7 @@ import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Tombstone.Removed;
 import quarry.meta.protocol.wire.Versioning;
 
 /**
@@ -114,6 +115,26 @@ final class ObjectRow {
   void delete(Transaction txn, long version, long timeMs) {
     mark(txn, version, timeMs);
     txn.delete(row);
+  }
+
+  /** What {@link #delete} would remove for good, or {@link #moveFrom} from its source. */
+  Removed removedByDelete(Transaction txn) {
+    Versioning versioning = versioning(txn);
+    if (versioning == Versioning.UNVERSIONED) {
+      return Removed.OBJECTS;
+    }
+    return versioning == Versioning.VERSIONING_ENABLED || find(txn, VersionIds.NULL) == null
+        ? Removed.NOTHING
+        : removedWith(txn, List.of(VersionIds.NULL));
+  }
+
+  /** The same for {@link #removeVersions}. A missing version may be an object in a file. */
+  Removed removedWith(Transaction txn, List<Long> ids) {
+    return ids.stream()
+            .map(id -> get(txn, id))
+            .allMatch(old -> old != null && Records.isMarker(old))
+        ? Removed.ONLY_MARKERS
+        : Removed.OBJECTS;
   }
 
   /** Deletes the source's object, which must exist, and stores it here with this record. */

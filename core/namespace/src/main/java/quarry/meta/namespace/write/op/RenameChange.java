@@ -10,6 +10,7 @@ import quarry.meta.namespace.write.Transaction;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Tombstone.Removed;
 
 /**
  * Moves an object to another key of its bucket, with a new version and, unless it keeps its own, a
@@ -38,6 +39,7 @@ final class RenameChange implements ObjectChange {
   @Override
   public void readAhead(Transaction txn) {
     txn.readTogether(List.of(source, target), each -> each.readToReplace(txn));
+    deletes.readToDelete(txn, rename.getKey(), source.removedByDelete(txn));
   }
 
   @Override
@@ -50,9 +52,10 @@ final class RenameChange implements ObjectChange {
     byte[] record = source.get(txn);
     ErrorCode error = Conditions.check(rename, record, target.get(txn));
     if (record != null && error == ErrorCode.OK) {
+      Removed removed = source.removedByDelete(txn);
       target.moveFrom(txn, source, moved(record, version, txn.timeMs()));
       if (!source.isSameAs(target)) {
-        deletes.onKeyDeleted(txn, rename.getKey(), version);
+        deletes.onKeyDeleted(txn, rename.getKey(), version, removed);
       }
     }
     return error;
