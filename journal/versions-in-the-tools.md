@@ -19,8 +19,7 @@ S3's ids are opaque text, and ours are numbers that also order a key's versions.
 Rows are stored newest first, so no old version is ever current, and are matched newest first too. Matching oldest first fails after an interruption, if two versions have the same second and etag.
 The ids are reserved before the first write, and that write is conditional on the current object. Any later write of a client then outranks all the rows.
 
-What it cannot do: an inventory's latest row that entered an empty versioned bucket alone gets the id 1, and leaves no room for its history. Those keys are unsettled.
-Starting at a high id would leave room, but a tenant may not reserve ids.
+That matching and numbering gave wrong answers, and [one planner](one-planner-for-imports.md) has replaced both.
 `cutover` still refuses a versioned store, since the ids would change and `compare` looks only at current objects.
 
 ## An export merges two orders

@@ -1,5 +1,6 @@
 package quarry.meta.acceptance;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -20,7 +22,6 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.CompleteOp;
 import quarry.meta.client.CopyOp;
@@ -34,6 +35,8 @@ import quarry.meta.client.Upload;
 import quarry.meta.client.VersionListPage;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.ListingMark;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.transfer.Exporter;
@@ -202,7 +205,6 @@ class VersionTransferTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/versions-in-the-tools.md", withExceptions = AssertionError.class)
   void aLatestRowThatWasImportedAloneLeavesRoomForOlderOnes() throws IOException {
     cli.ok("mb", "alone", "--versioning", "enabled");
     String latest = "k,2,new,2001,b,true,false";
@@ -227,7 +229,7 @@ class VersionTransferTest {
       rows.addAll(List.of(key + ",2,new,2001,b,true,false", key + ",1,old,1001,a,false,false"));
     }
     importFile(0, csv(rows.subList(2, 4)), "--bucket", bucket, "--as-of", begun);
-    writer.delete(bucket, DeleteOp.of("removed").versionId("1"));
+    writer.delete(bucket, DeleteOp.of("removed").versionId(idsOf(bucket).getLast()));
     writer.put(bucket, PutOp.of("written", 3, "client"));
     writer.put(bucket, PutOp.of("raced", 3, "client").modified(Instant.ofEpochMilli(5)));
     rows.add("raced,2,new,2001,b,true,false");
@@ -247,6 +249,198 @@ class VersionTransferTest {
             "written client",
             "written new",
             "written old");
+  }
+
+  @Test
+  void noRowGetsTheIdOfARemovedVersion() throws IOException {
+    cli.ok("mb", "ids", "--versioning", "enabled");
+    importFile(
+        0, csv(List.of("k,2,b,2001,b,true,false", "k,1,a,1001,a,false,false")), "--bucket", "ids");
+    List<String> removed = idsOf("ids");
+    removed.forEach(id -> cli.ok("rm", "ids/k", "--version-id", id));
+
+    importFile(
+        0, csv(List.of("k,3,c,3001,c,true,false")), "--bucket", "ids", "--as-of", begin("ids"));
+
+    assertThat(idsOf("ids")).hasSize(1).doesNotContainAnyElementsOf(removed);
+    client.migrations().finish("ids");
+    Path older = csv(List.of("k,3,c,3001,c,true,false", "k,4,d,2501,d,false,false"));
+    assertThat(
+            cli.run(
+                    "import",
+                    older,
+                    "--bucket",
+                    "ids",
+                    "--as-of",
+                    begin("ids"),
+                    "--state-dir",
+                    temp)
+                .err())
+        .contains("too few ids are sure to be unused");
+  }
+
+  @Test
+  void aNullVersionThatAClientHasReplacedStaysGone() throws IOException {
+    cli.ok("mb", "replaced", "--versioning", "suspended");
+    Session writer = client.withObjectModel();
+    writer.put("replaced", PutOp.of("k", 1, "a").modified(Instant.ofEpochMilli(1001)));
+    Instant begun = begin("replaced");
+    writer.put("replaced", PutOp.of("k", 2, "b"));
+
+    importFile(
+        4, csv(List.of("k,1,a,1001,null,true,false")), "--bucket", "replaced", "--as-of", begun);
+
+    assertThat(idsOf("replaced")).containsExactly("null");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"attributesBase64\":\"eA==\"",
+        "\"contentType\":\"text/csv\"",
+        "\"userMetadata\":{\"a\":\"b\"}",
+        "\"body\":\"eA==\"",
+        "\"location\":\"eA==\""
+      })
+  void aRowThatGivesAVersionAnotherFieldIsReported(String field) throws IOException {
+    String bucket = "field-" + Integer.toHexString(field.hashCode());
+    cli.ok("mb", bucket, "--versioning", "enabled");
+    String row = "{\"key\":\"k\",\"size\":1,\"etag\":\"a\",\"modifiedMs\":1001%s}\n";
+    Path file = temp.resolve(bucket + ".jsonl");
+    importFile(0, Files.writeString(file, row.formatted("")), "--bucket", bucket);
+
+    importFile(4, Files.writeString(file, row.formatted("," + field)), "--bucket", bucket);
+
+    assertThat(idsOf(bucket)).hasSize(1);
+  }
+
+  /** No sound clock is so far off, but a wrong time zone or the start of an upload can be. */
+  @Test
+  void aRowWithAStoredVersionsBytesAndAFarTimeIsNeverAdded() throws IOException {
+    cli.ok("mb", "far", "--versioning", "enabled");
+    String ofParts = "0".repeat(32) + "-2";
+    Instant stored = Instant.ofEpochMilli(7_200_001);
+    client
+        .withObjectModel()
+        .batch(
+            "far",
+            List.of(
+                PutOp.of("parts", 1, ofParts).modified(stored),
+                PutOp.of("zone", 1, "a").location(new byte[] {1}).modified(stored)));
+    Path file =
+        csv(
+            List.of(
+                "parts,1,%s,3600001,a,true,false".formatted(ofParts),
+                "zone,1,a,10800001,a,true,false"));
+
+    JsonNode report = importFile(4, file, "--bucket", "far", "--as-of", begin("far"));
+
+    assertThat(report.get("unchanged").asInt()).isOne();
+    assertThat(idsOf("far")).hasSize(2);
+  }
+
+  @Test
+  void anUploadThatEndedAfterALaterPutKeepsItsPlace() throws IOException {
+    cli.ok("mb", "slow", "--versioning", "enabled");
+    String put = "k,1,put,2001,a,false,false";
+    importFile(0, csv(List.of("k,2,upload,1001,b,true,false", put)), "--bucket", "slow");
+
+    importFile(
+        0,
+        csv(List.of("k,3,new,3001,c,true,false", "k,2,upload,1001,b,false,false", put)),
+        "--bucket",
+        "slow");
+
+    assertThat(versionsOf(client, "slow"))
+        .extracting(ObjectRecord::getEtag)
+        .containsExactly("new", "upload", "put");
+  }
+
+  @Test
+  void aBadOldVersionIsFoundByADryRunAndCanBeCorrectedLater() throws IOException {
+    cli.ok("mb", "typo", "--versioning", "enabled");
+    String rows = "k,3,c,3001,c,true,false\nk,%s,b,2001,b,false,false\nk,1,a,1001,a,false,false";
+    importFile(2, csv(List.of(rows.formatted("two"))), "--bucket", "typo", "--dry-run");
+    importFile(2, csv(List.of(rows.formatted("two"))), "--bucket", "typo");
+
+    importFile(0, csv(List.of(rows.formatted("2"))), "--bucket", "typo");
+
+    assertThat(versionsOf(client, "typo"))
+        .extracting(ObjectRecord::getEtag)
+        .containsExactly("c", "b", "a");
+  }
+
+  @Test
+  void aKeyThatEndsInAMarkerGetsItsHistoryOnceTheBucketKeepsVersions() throws IOException {
+    Path file = csv(List.of("k,,,2001,b,true,true", "k,1,old,1001,a,false,false"));
+    importFile(4, file, "--bucket", "marked");
+    cli.ok("update-bucket", "marked", "--versioning", "enabled");
+
+    importFile(4, csv(List.of("k,1,old,1001,a,true,false")), "--bucket", "marked");
+    importFile(0, file, "--bucket", "marked");
+
+    assertThat(versionsOf(client, "marked"))
+        .extracting(ObjectRecord::getEtag)
+        .containsExactly("", "old");
+  }
+
+  @Test
+  void theKeyOfTheListingsMarkHasMarkersLikeAnyOther() throws IOException {
+    cli.ok("mb", "reserved", "--versioning", "enabled");
+    Path file =
+        csv(
+            List.of(
+                ListingMark.KEY + ",,,2001,b,true,true",
+                ListingMark.KEY + ",1,a,1001,a,false,false"));
+
+    importFile(0, file, "--bucket", "reserved", "--as-of", begin("reserved"));
+
+    assertThat(versionsOf(client, "reserved"))
+        .extracting(ObjectRecord::getEtag)
+        .containsExactly("", "a");
+  }
+
+  @Test
+  void aDeletedObjectIsNotPassedOverForAMarkerOnItsKey() throws IOException {
+    client.createBucket("hidden");
+    client.put("hidden", PutOp.of("k", 1, "a"));
+    Path export = BucketExport.of(cli, "hidden", temp);
+    client.delete("hidden", "k");
+    cli.ok("update-bucket", "hidden", "--versioning", "enabled");
+    String marker = client.withObjectModel().delete("hidden", "k").versionId().orElseThrow();
+    Instant begun = begin("hidden");
+
+    importFile(4, export, "--revive", "--as-of", begun);
+    cli.ok("rm", "hidden/k", "--version-id", marker);
+    importFile(0, export, "--revive", "--as-of", begun);
+
+    assertThat(client.stat("hidden", "k").object().orElseThrow().etag()).isEqualTo("a");
+  }
+
+  /** Its rows take over 64 MiB once they are decoded. */
+  @Test
+  void anExportsLongHistoryIsStoredInSlices() throws IOException {
+    int count = 2000;
+    String metadata =
+        IntStream.range(0, 250).mapToObj("\"m%d\":\"\""::formatted).collect(joining(","));
+    List<String> lines = new ArrayList<>();
+    lines.add("{\"format\":\"quarry-meta-export\",\"version\":3}");
+    for (int id = count; id > 0; id--) {
+      lines.add(
+          """
+          {"bucket":"long","key":"k","versionId":"%d","isLatest":%b,"size":1,"etag":"e","modifiedMs":1001,"userMetadata":{%s}}\
+          """
+              .formatted(id, id == count, metadata));
+    }
+    lines.add("{\"end\":\"quarry-meta-export\",\"rows\":%d}".formatted(count));
+    Path export = Files.write(temp.resolve("long.jsonl"), lines);
+    cli.ok("mb", "long", "--versioning", "enabled");
+
+    assertThat(importFile(0, export).get("written").asInt()).isEqualTo(count);
+    assertThat(importFile(0, export).get("unchanged").asInt()).isEqualTo(count);
+
+    assertThat(idsOf("long"))
+        .isEqualTo(IntStream.range(0, count).mapToObj(n -> "" + (count - n)).toList());
   }
 
   @Test
@@ -279,6 +473,16 @@ class VersionTransferTest {
             cli.ok("rm", "-r", "--all-versions", "notes", "--json").json().get("objects").asInt())
         .isEqualTo(3);
     cli.ok("rb", "notes");
+  }
+
+  private Instant begin(String bucket) {
+    return client.migrations().begin(bucket);
+  }
+
+  private List<String> idsOf(String bucket) {
+    return versionsOf(client, bucket).stream()
+        .map(it -> VersionIds.format(it.getVersionId()))
+        .toList();
   }
 
   private String put(String path, String etag) {

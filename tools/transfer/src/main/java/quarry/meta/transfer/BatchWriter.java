@@ -50,6 +50,7 @@ final class BatchWriter {
   private final QuarryClient client;
   private final StoredKeys stored;
   private final StoredVersions versions;
+  private final ReservedIds ids;
   private final Map<String, Admission> admissions;
   private final ListingMarks listings;
   private final ImportOptions options;
@@ -64,10 +65,21 @@ final class BatchWriter {
     this.client = client;
     this.stored = new StoredKeys(client);
     this.versions = new StoredVersions(client);
+    this.ids = new ReservedIds(client);
     this.admissions = admissions;
     this.listings = listings;
     this.options = options;
     this.blobsKept = blobsKept;
+  }
+
+  /** Lets the user enable versioning later, and import the rest beneath the objects. */
+  void leaveRoomForOldVersions() {
+    admissions.forEach(
+        (bucket, admission) -> {
+          if (admission.refusal() == null) {
+            ids.leaveRoom(bucket, admission.tracking());
+          }
+        });
   }
 
   /** Returns once every row is durable, left out or postponed. */
@@ -87,9 +99,9 @@ final class BatchWriter {
   private boolean isWrittenUnread(Job job, Admission admission, List<KeyRows> keys) {
     List<StoredKeys.Key> free =
         keys.stream()
-            .map(key -> new StoredKeys.Key(key, null, 0, Tombstone.getDefaultInstance()))
+            .map(key -> new StoredKeys.Key(key, null, 0, Tombstone.getDefaultInstance(), List.of()))
             .toList();
-    Plan unread = new Plan(admission, options, blobsKept, 0, free);
+    Plan unread = new Plan(admission, options, blobsKept, 0, () -> 0, free);
     // Only a write can show that a key is free.
     if (unread.pending.size() < keys.size()) {
       return false;
@@ -115,10 +127,16 @@ final class BatchWriter {
     }
     StoredKeys.Found found = stored.read(job.bucket, keys);
     Admission admission = requireNonNull(admissions.get(job.bucket)).under(found.tracking());
-    PlannedWrites plan =
-        admission.isVersioned()
-            ? new VersionPlan(admission, found.keys(), versions.read(job.bucket, keys))
-            : new Plan(admission, options, blobsKept, listings.ofOthers(job.bucket), found.keys());
+    List<StoredKeys.Key> read =
+        admission.isVersioned() ? versions.addTo(job.bucket, found) : found.keys();
+    Plan plan =
+        new Plan(
+            admission,
+            options,
+            blobsKept,
+            listings.ofOthers(job.bucket),
+            () -> ids.ceiling(job.bucket, admission.tracking()),
+            read);
     if (admission.refusal() == null && plan.settled.report().unchanged() > 0) {
       Calls.await(listings.raise(job.bucket));
     }
@@ -161,7 +179,7 @@ final class BatchWriter {
   private void write(Job job, PlannedWrites plan) {
     if (!plan.batches.isEmpty()) {
       Calls.await(listings.raise(job.bucket));
-      versions.reserve(job.bucket, plan.highestRank);
+      ids.reserve(job.bucket, plan.highestRank);
       plan.batches.forEach(ops -> send(job.bucket, ops));
       job.counted.accept(plan.ifStored);
     }
@@ -204,6 +222,6 @@ final class BatchWriter {
   }
 
   private static Stream<Row> rowsOf(List<KeyRows> keys) {
-    return keys.stream().flatMap(key -> key.rows().stream());
+    return keys.stream().flatMap(key -> key.counted().stream());
   }
 }

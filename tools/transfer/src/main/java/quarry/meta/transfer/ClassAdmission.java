@@ -38,7 +38,7 @@ final class ClassAdmission {
     for (KeyRows key : keys) {
       List<Row> rows = key.rows().stream().filter(row -> admit(row, tally)).toList();
       if (!rows.isEmpty()) {
-        admitted.add(new KeyRows(rows));
+        admitted.add(new KeyRows(rows, key.slice()));
       }
     }
     return admitted;

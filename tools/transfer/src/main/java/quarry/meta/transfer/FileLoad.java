@@ -168,7 +168,7 @@ public final class FileLoad implements BulkSource {
       throw new IllegalArgumentException(
           key.rows().getFirst().place().file()
               + " has objects that are made of parts, which only 'import' can store");
-    } else if (KeyHistory.ownRank(winner.row()) != 0) {
+    } else if (winner.row().rank() != 0) {
       throw new IllegalArgumentException(
           winner.row().place().file() + " has versions, which only 'import' can store");
     } else {

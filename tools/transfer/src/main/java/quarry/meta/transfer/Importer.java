@@ -48,14 +48,9 @@ public final class Importer {
   public ImportReport check(Path scratch) throws IOException {
     try (SortedInput input = new SortedInput(scratch)) {
       InputReader.read(
-          inputs,
-          options,
-          observer,
-          input,
-          UnaryOperator.identity(),
-          (_, isOfExport) -> isOfExport);
+          inputs, options, observer, input, UnaryOperator.identity(), RowDecoder.History.CHECKED);
       ImportReport report = input.dropped();
-      for (SortedKeys keys = input.keys(); keys.hasMore(); ) {
+      for (SortedKeys keys = input.keys().inSlices(); keys.hasMore(); ) {
         ImportCounts tally = settleAlone(keys.next());
         tally.notices().forEach(observer::onNotice);
         report = report.plus(tally.report());
@@ -69,8 +64,8 @@ public final class Importer {
     ImportCounts tally = chunk.leftOut;
     for (List<KeyRows> keys : chunk.objects.values()) {
       for (KeyRows key : keys) {
-        if (key.hasOldVersions()) {
-          key.rows().forEach(row -> tally.stored(row.state()));
+        if (key.needsVersions()) {
+          key.counted().forEach(row -> tally.stored(row.state()));
           continue;
         }
         Settlement settlement =
@@ -133,8 +128,11 @@ public final class Importer {
     BatchWriter batches =
         new BatchWriter(
             client, admissions, new ListingMarks(client, input.buckets), options, blobsKept);
+    if (input.dropped().oldVersions() > 0) {
+      batches.leaveRoomForOldVersions();
+    }
     ChunkWriter writer = new ChunkWriter(client, batches, admissions, changes, observer::onNotice);
-    SortedKeys keys = input.keys();
+    SortedKeys keys = input.keys().inSlices();
     CompletableFuture<Progress> stored =
         CompletableFuture.completedFuture(new Progress(0, ImportReport.EMPTY));
     try (ExecutorService writing = Executors.newSingleThreadExecutor()) {

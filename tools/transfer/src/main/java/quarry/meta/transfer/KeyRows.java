@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.ListingMark;
+import quarry.meta.protocol.wire.ObjectRecord;
 
 /**
  * Every row of one key in an import. They stay apart until the stored record is known, since it may
@@ -17,13 +19,48 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows in the order of the files; empty only once all have been left out
  */
-record KeyRows(List<Row> rows) {
+record KeyRows(List<Row> rows, Slice slice) {
+  /**
+   * An export's history that is too long to hold comes in slices, newest first. Each but the first
+   * begins with the last row of the one before, and is stored only if that row is.
+   */
+  record Slice(boolean isFirst, boolean isLast) {
+    static final Slice WHOLE = new Slice(true, true);
+  }
+
+  KeyRows(List<Row> rows) {
+    this(rows, Slice.WHOLE);
+  }
+
+  /** The rows that no earlier slice has had. */
+  List<Row> counted() {
+    return slice.isFirst ? rows : rows.subList(1, rows.size());
+  }
+
+  /** Whether a stored version of this rank lies within the slice. */
+  boolean spans(long rank) {
+    return (slice.isFirst || rank <= rows.getFirst().rank())
+        && (slice.isLast || rank >= rows.getLast().rank());
+  }
+
   ByteString key() {
     return rows.getFirst().state().record().getKey();
   }
 
-  boolean hasOldVersions() {
-    return rows.stream().anyMatch(row -> row.standing() == Row.Standing.OLD);
+  /** Whether the record has parts, and a row has as many. */
+  boolean mayListPartsOf(ObjectRecord record) {
+    int count = record.getPartCount();
+    return count > 0
+        && rows.stream().anyMatch(row -> row.state().record().getPartListCount() == count);
+  }
+
+  /** Whether only a bucket with versions can take the rows. */
+  boolean needsVersions() {
+    // In any other, that key's marker would raise the listings' mark.
+    boolean isReserved = key().equals(ListingMark.KEY_BYTES);
+    return rows.stream()
+        .anyMatch(
+            row -> row.standing() == Row.Standing.OLD || (isReserved && row.state().deleted()));
   }
 
   /**

@@ -1,6 +1,7 @@
 package quarry.meta.transfer;
 
 import com.google.protobuf.ByteString;
+import java.time.Instant;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.wire.ObjectRecord;
 
@@ -25,7 +26,13 @@ record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toT
     ObjectRecord.Builder spelt =
         record.toBuilder().setKey(key).setStorageClass(StorageClasses.of(record)).clearVersion();
     // Nothing shows whether a whole minute came from a row that had no seconds.
-    return new KeyState(spelt.build(), true, false, record.getModifiedMs() % MINUTE_MS == 0);
+    return new KeyState(
+        spelt.build(), true, record.getDeleteMarker(), record.getModifiedMs() % MINUTE_MS == 0);
+  }
+
+  /** Returns it without its place among its key's versions. */
+  KeyState withoutId() {
+    return with(record.toBuilder().clearVersionId().clearNullRank().clearLatest().build());
   }
 
   /** Takes the time in the tombstone of an earlier import's delete marker, which may be 0. */
@@ -68,6 +75,10 @@ record KeyState(ObjectRecord record, boolean dated, boolean deleted, boolean toT
   /** Is 0 if it has no time. */
   long arrivalMs() {
     return Math.max(record.getPlacedMs(), record.getModifiedMs());
+  }
+
+  boolean isInFuture() {
+    return Age.isInFuture(Instant.ofEpochMilli(arrivalMs()));
   }
 
   /** Whether its time is only the latest at which the key can have taken it. */

@@ -1,7 +1,10 @@
 package quarry.meta.transfer;
 
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.DeleteOp;
@@ -12,9 +15,10 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Tombstone;
 
 /**
- * The writes that carry out some keys' {@link Settlement}s. Each is conditional on the bucket's
- * {@link Admission}, and on exactly the record and tombstone that it was planned against. None
- * changes a key that a client has written during the migration.
+ * The writes for some keys of any bucket. A key that has one record goes by its {@link Settlement},
+ * and one with versions by its {@link KeyHistory}. Both recognise what is stored by {@link
+ * SameObject}, and change nothing against a {@link Veto}. Each write is conditional on the bucket's
+ * {@link Admission}, and on exactly the record and tombstone that it was planned against.
  */
 final class Plan extends PlannedWrites {
   private static final String FREES_BLOB =
@@ -25,26 +29,34 @@ final class Plan extends PlannedWrites {
       "the delete marker would free a counted blob, which a rename may have given to a row that has"
           + " no location; give each row its location, or add --blobs-kept";
 
+  private static final String NO_IDS =
+      "the rows belong beneath a stored version, where too few ids are sure to be unused";
+
   private final Admission admission;
   private final ImportOptions options;
   private final boolean blobsKept;
   private final long listedMs;
+  private final LongSupplier highestId;
 
-  /** Takes {@link Settlement.Evidence#listedMs}. */
+  /** Takes {@link Settlement.Evidence#listedMs}, and the ceiling for {@link VersionNumbers}. */
   Plan(
       Admission admission,
       ImportOptions options,
       boolean blobsKept,
       long listedMs,
+      LongSupplier highestId,
       List<StoredKeys.Key> keys) {
     this.admission = admission;
     this.options = options;
     this.blobsKept = blobsKept;
     this.listedMs = listedMs;
+    this.highestId = highestId;
     for (StoredKeys.Key key : keys) {
       Present object = key.object();
-      if (key.rows().hasOldVersions()) {
-        List<Row> rows = key.rows().rows();
+      if (admission.isVersioned()) {
+        settleVersions(key);
+      } else if (key.rows().needsVersions()) {
+        List<Row> rows = key.rows().counted();
         settled.unsettled(rows.getFirst().place(), "the bucket keeps no versions", rows.size());
       } else if (object == null) {
         settleFree(key);
@@ -64,13 +76,14 @@ final class Plan extends PlannedWrites {
     KeyState stored = object.state();
     KeyState state = winner.state();
     Place place = winner.row().place();
+    String ofWriter = Veto.ofWriter(object);
     boolean holdsBlobs = admission.countsBlobs() && stored.hasBlobs() && !blobsKept;
     if (options.overwrite() ? state.isStoredAs(stored) : state.equals(stored)) {
       leave(settlement).unchanged();
     } else if (admission.refusal() != null) {
       leave(settlement).unsettledAlike(place, admission.refusal());
-    } else if (key.isClients()) {
-      leave(settlement).unsettled(place, WRITTEN_BY_CLIENT);
+    } else if (ofWriter != null) {
+      leave(settlement).unsettled(place, ofWriter);
     } else if (state.deleted() && holdsBlobs && admission.omitsData()) {
       leave(settlement).unsettledAlike(place, MAY_BE_RENAMED);
     } else if (state.deleted()) {
@@ -100,10 +113,11 @@ final class Plan extends PlannedWrites {
     // Rows that end in a delete marker bring nothing back, whatever is known of deletes.
     if (admission.heeds(tombstone) && (winner == null || !winner.state().deleted())) {
       // Times cannot overrule a client's delete of a key that the user means to have back.
+      String ofDelete = winner == null ? null : vetoOf(key).ofDelete(winner.row());
       if (winner != null
-          && !tombstone.getMarker()
+          && ofDelete != null
           && (options.overwrite() || options.revive() || winner.row().isOwn())) {
-        leave(settlement).unsettled(winner.row().place(), DELETED_BY_CLIENT);
+        leave(settlement).unsettled(winner.row().place(), ofDelete);
         return;
       }
       settlement = settle(Present.ofTombstone(tombstone), key);
@@ -124,38 +138,72 @@ final class Plan extends PlannedWrites {
   }
 
   private Settlement settle(@Nullable Present stored, StoredKeys.Key key) {
-    Settlement.Evidence evidence =
-        new Settlement.Evidence() {
-          @Override
-          public @Nullable String veto(Row row) {
-            return row.isOwn() && key.object() != null && !options.overwrite()
-                ? "the key has been written since this cluster made the export"
-                : null;
-          }
+    return Settlement.of(stored, key.rows(), vetoOf(key), options.overwrite());
+  }
 
-          @Override
-          public boolean isEarlier(Row row) {
-            return row.isOwn();
-          }
+  private Veto vetoOf(StoredKeys.Key key) {
+    return new Veto(admission, options, listedMs, key);
+  }
 
-          // Only a migration's start can lie provably between a record and a file.
-          @Override
-          public boolean isLater(Row row) {
-            return options.reclassify()
-                || (!options.revive() && key.version() < admission.tracking().getVersion());
-          }
+  /** Only adds versions, and all of a key's missing rows or none. */
+  private void settleVersions(StoredKeys.Key key) {
+    List<Row> rows = key.rows().counted();
+    KeyHistory history = new KeyHistory(key.rows(), key.versions());
+    String refusal = admission.refusal();
+    if (history.problem == null && history.gaps.isEmpty()) {
+      countKept(settled, rows.size(), history);
+      return;
+    } else if (refusal != null) {
+      rows.forEach(row -> settled.unsettledAlike(row.place(), refusal));
+      return;
+    }
+    String problem = history.problem != null ? history.problem : vetoOf(key).of(history);
+    NavigableMap<Long, Row> numbered =
+        problem != null
+            ? null
+            : VersionNumbers.of(history, admission.tracking(), key.tombstone(), highestId);
+    if (numbered == null) {
+      settled.unsettled(rows.getFirst().place(), problem != null ? problem : NO_IDS, rows.size());
+    } else {
+      addVersions(key, numbered);
+      countKept(ifStored, rows.size() - numbered.size(), history);
+    }
+  }
 
-          @Override
-          public boolean isVouchedFor() {
-            return options.reclassify();
-          }
+  private static void countKept(ImportCounts counts, int rows, KeyHistory history) {
+    counts.superseded(history.superseded);
+    for (int i = history.superseded; i < rows; i++) {
+      counts.unchanged();
+    }
+  }
 
-          @Override
-          public long listedMs() {
-            return listedMs;
-          }
-        };
-    return Settlement.of(stored, key.rows(), evidence, options.overwrite());
+  /** The newest row goes first, so no reader ever finds an old version as the key's object. */
+  private void addVersions(StoredKeys.Key key, NavigableMap<Long, Row> numbered) {
+    List<PutOp> puts = new ArrayList<>();
+    numbered
+        .descendingMap()
+        .forEach(
+            (rank, row) -> {
+              puts.add(
+                  putVersion(rank, row).ifNotDeletedSince(admission.tracking(), key.tombstone()));
+              ifStored.stored(row.state());
+            });
+    // Once that is stored, each later write of a client outranks all these rows.
+    PutOp first = puts.getFirst();
+    puts.set(0, key.object() == null ? first.ifAbsent() : first.ifVersion(key.version()));
+    addWrites(key.rows(), puts);
+    highestRank = Math.max(highestRank, numbered.lastKey());
+  }
+
+  private static PutOp putVersion(long rank, Row row) {
+    ObjectRecord.Builder record =
+        row.state().record().toBuilder().setDeleteMarker(row.state().deleted());
+    if (row.rank() == 0) {
+      record.setVersionId(rank);
+    }
+    return PutOp.of(record.build())
+        .modified(Instant.ofEpochMilli(record.getModifiedMs()))
+        .keepingVersion();
   }
 
   /** Plans no write for a key, and returns where its winner counts. */

@@ -6,9 +6,6 @@ import quarry.meta.client.Op;
 
 /** One attempt at a batch of keys, for a {@link BatchWriter} to carry out. */
 abstract class PlannedWrites {
-  static final String WRITTEN_BY_CLIENT = "a client has written the key since the migration began";
-  static final String DELETED_BY_CLIENT = "a client has deleted the key since the migration began";
-
   /** Each is sent once the one before is stored, and has at most one write for a key. */
   final List<List<Op>> batches = new ArrayList<>();
 

@@ -2,6 +2,7 @@ package quarry.meta.transfer;
 
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.VersionIds;
 
 /**
  * A good row of an object or a delete marker.
@@ -25,6 +26,15 @@ record Row(
   /** Whether it is of an export that the importing cluster made. */
   boolean isOwn() {
     return export != null && export.isOwn();
+  }
+
+  /** The id or null rank that an export gives it, or 0. */
+  long rank() {
+    return VersionIds.rank(state.record());
+  }
+
+  boolean isNullVersion() {
+    return state.record().getNullRank() != 0;
   }
 
   /** The time by which files are ordered, or 0 if its file has none. */

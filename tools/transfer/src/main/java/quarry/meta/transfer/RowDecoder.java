@@ -38,7 +38,26 @@ final class RowDecoder {
   interface History {
     History NONE = (_, _) -> false;
 
+    /** For a dry run, which cannot know whether a bucket will take them. */
+    History CHECKED =
+        new History() {
+          @Override
+          public boolean isKept(String bucket, boolean isOfExport) {
+            return isOfExport;
+          }
+
+          @Override
+          public boolean checksAll() {
+            return true;
+          }
+        };
+
     boolean isKept(String bucket, boolean isOfExport);
+
+    /** Whether one that is only counted can be a bad row. */
+    default boolean checksAll() {
+      return false;
+    }
   }
 
   private final History history;
@@ -67,17 +86,26 @@ final class RowDecoder {
       return input -> input.addBucket(bucket, create.build(), place, row.export, begun);
     }
     boolean isOld = !flag(row, ImportColumn.IS_LATEST, true);
-    if (isOld && !history.isKept(bucket, row.export != null)) {
-      return flag(row, ImportColumn.IS_DELETE_MARKER, false)
-          ? SortedInput.FileRows::countOldMarker
-          : SortedInput.FileRows::countOldVersion;
-    }
     boolean deleted = flag(row, ImportColumn.IS_DELETE_MARKER, false);
+    if (isOld && !history.isKept(bucket, row.export != null)) {
+      if (history.checksAll()) {
+        objectRow(place, row, bucket, true, deleted);
+      }
+      return deleted ? SortedInput.FileRows::countOldMarker : SortedInput.FileRows::countOldVersion;
+    } else if (deleted
+        && key(row).equals(ListingMark.KEY_BYTES)
+        && !history.isKept(bucket, row.export != null)) {
+      throw new BadRow("delete markers for this key are reserved; delete the key yourself");
+    }
+    Row good = objectRow(place, row, bucket, isOld, deleted);
+    return input -> input.add(bucket, good);
+  }
+
+  private Row objectRow(Place place, ImportRow row, String bucket, boolean isOld, boolean deleted)
+      throws BadRow {
     ObjectRecord.Builder record = ObjectRecord.newBuilder().setKey(key(row));
     if (!deleted) {
       readObject(row, record);
-    } else if (record.getKey().equals(ListingMark.KEY_BYTES)) {
-      throw new BadRow("delete markers for this key are reserved; delete the key yourself");
     }
     if (!row.text(ImportColumn.PLACED_MS).isEmpty()) {
       record.setPlacedMs(number(row, ImportColumn.PLACED_MS, "placedMs"));
@@ -94,8 +122,7 @@ final class RowDecoder {
             : row.text(ImportColumn.IS_LATEST).isEmpty()
                 ? Row.Standing.UNSAID
                 : Row.Standing.LATEST;
-    Row good = new Row(place, state, row.export, begun, standing);
-    return input -> input.add(bucket, good);
+    return new Row(place, state, row.export, begun, standing);
   }
 
   private static void readVersionId(ImportRow row, ObjectRecord.Builder record) throws BadRow {

@@ -1,13 +1,17 @@
 package quarry.meta.transfer;
 
+import java.util.regex.Pattern;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.transfer.Present.Writer;
 
 /**
- * The {@link RowOutcome} of a row that has the bytes of the present object. Moves, patches and
- * changes of class keep an object's time, so here even a newer row may be from before them.
+ * Tells whether a row is of a stored object or version, and gives its {@link RowOutcome} if so.
+ * Moves, patches and changes of class keep an object's time, so even a newer row may be from before
+ * them.
  */
 final class SameObject {
+  private static final Pattern MULTIPART_ETAG = Pattern.compile("\\p{XDigit}{32}-[0-9]+");
+
   private SameObject() {}
 
   /** Without an etag, only the time can tell another object of the same size from this one. */
@@ -20,6 +24,51 @@ final class SameObject {
         && (record.getEtag().isEmpty()
             ? age == Age.SAME || age == Age.UNKNOWN
             : record.getEtag().equals(present.record().getEtag()));
+  }
+
+  /** Whether the row is of this version or marker, by its bytes and its time. */
+  static boolean isVersion(Row row, Present version) {
+    KeyState listed = row.state();
+    KeyState held = version.state();
+    return (isShown(listed, held) || (listed.deleted() && held.deleted()))
+        && (isOfOneTime(listed, held) || mayBeOfTwoClocks(row, version));
+  }
+
+  /** The same for a later time. Stores date a multipart object by the start of its upload. */
+  static boolean isUploadOf(Row row, Present version) {
+    KeyState held = version.state();
+    return version.writer() != Writer.IMPORT
+        && row.export() == null
+        && isShown(row.state(), held)
+        && held.arrivalMs() <= row.fileMs()
+        && (held.record().getPartCount() > 0
+            || MULTIPART_ETAG.matcher(held.record().getEtag()).matches());
+  }
+
+  /** Is false only if the row is provably of another write, so that both may be kept. */
+  static boolean mayBeVersion(Row row, Present version) {
+    KeyState listed = row.state();
+    KeyState held = version.state();
+    String etag = listed.record().getEtag();
+    String heldEtag = held.record().getEtag();
+    if (listed.deleted() != held.deleted()
+        || listed.record().getSize() != held.record().getSize()
+        || !(etag.isEmpty() || heldEtag.isEmpty() || etag.equals(heldEtag))) {
+      return false;
+    } else if (version.writer() == Writer.IMPORT) {
+      return isOfOneTime(listed, held);
+    }
+    boolean hasOtherBlobs = listed.hasBlobs() && held.hasBlobs() && !listed.hasBlobsOf(held);
+    return isWithinMargin(listed, held)
+        || (!listed.deleted()
+            && row.rank() == 0
+            && !hasOtherBlobs
+            && (held.hasData() || Age.of(listed, held) != Age.NEWER));
+  }
+
+  /** Whether the version has every field as the row gives it, apart from times and ids. */
+  static boolean agrees(Row row, KeyState version) {
+    return version.deleted() || version.with(described(row, version)).withoutId().equals(version);
   }
 
   static RowOutcome outcome(Row row, Present present) {
@@ -70,13 +119,24 @@ final class SameObject {
     } else if ((age != Age.NEWER && age != Age.OLDER) || row.givesArrival()) {
       return age;
     }
-    long gapMs = Math.abs(listed.record().getModifiedMs() - held.record().getModifiedMs());
-    boolean mayBeOfTwoClocks =
-        present.writer() != Writer.IMPORT
-            && row.export() == null
-            && gapMs < Age.CLOCK_MARGIN.toMillis();
     // An inventory lists a renamed object with the time that it kept.
-    return mayBeOfTwoClocks || Age.of(listed, held) == Age.SAME ? Age.SAME : age;
+    return mayBeOfTwoClocks(row, present) || Age.of(listed, held) == Age.SAME ? Age.SAME : age;
+  }
+
+  private static boolean mayBeOfTwoClocks(Row row, Present present) {
+    return present.writer() != Writer.IMPORT
+        && row.export() == null
+        && isWithinMargin(row.state(), present.state());
+  }
+
+  private static boolean isWithinMargin(KeyState listed, KeyState held) {
+    long gapMs = Math.abs(listed.record().getModifiedMs() - held.record().getModifiedMs());
+    return gapMs < Age.CLOCK_MARGIN.toMillis();
+  }
+
+  private static boolean isOfOneTime(KeyState listed, KeyState held) {
+    Age age = Age.of(listed, held);
+    return age == Age.SAME || age == Age.SAME_MINUTE;
   }
 
   /**

@@ -1,7 +1,6 @@
 package quarry.meta.transfer;
 
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
@@ -183,19 +182,16 @@ final class Settlement {
       return "another row of the key is unsettled";
     } else if (isUndated(change)) {
       return UNDATED_CHANGE;
-    } else if (mayPredateListing(change)) {
-      return ("a listing that was imported earlier may show the key as late as %s, which is after"
-              + " this row and its file; if the row is still right, give it the present time as"
-              + " placedMs")
-          .formatted(Instant.ofEpochMilli(evidence.listedMs()));
     }
-    return null;
+    String reason = isOpenToListing(change) ? Veto.ofListing(knownMs, evidence.listedMs()) : null;
+    return reason == null
+        ? null
+        : reason + "; if the row is still right, give it the present time as placedMs";
   }
 
-  /** Whether the key may have come back to the stored state since this change. */
-  private boolean mayPredateListing(Winner change) {
+  /** Whether a later listing may have shown the key back at the stored state. */
+  private boolean isOpenToListing(Winner change) {
     return stored != null
-        && knownMs < evidence.listedMs()
         && (Age.ofArrival(change.state, stored.state()) == Age.NEWER
             || (changesClass(change, stored) && !evidence.isVouchedFor()))
         && !(stored.state().deleted() && change.state.deleted())

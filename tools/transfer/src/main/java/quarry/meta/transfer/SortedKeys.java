@@ -24,6 +24,10 @@ final class SortedKeys {
   private final int chunkRows;
   private StableSort.@Nullable Value ahead;
   private long taken;
+  private boolean slices;
+
+  /** The last row of a slice that another follows. */
+  private @Nullable Row joint;
 
   SortedKeys(StableSort.Values values, RowPacking packing, int chunkRows) throws IOException {
 
@@ -32,6 +36,12 @@ final class SortedKeys {
 
     this.chunkRows = chunkRows;
     this.ahead = values.next();
+  }
+
+  /** Hands out an export's long history as {@link KeyRows.Slice}s, each ending its chunk. */
+  SortedKeys inSlices() {
+    slices = true;
+    return this;
   }
 
   /** How many rows have been handed out in chunks. */
@@ -56,19 +66,30 @@ final class SortedKeys {
   /** Returns about how much memory the key's rows take. */
   private long moveKey(StableSort.Value first, Chunk chunk) throws IOException {
     List<Row> rows = new ArrayList<>(1);
-    long count = 0;
+    boolean isFirst = joint == null;
+    if (joint != null) {
+      rows.add(joint);
+      joint = null;
+    }
+    long count = rows.size();
     long bytes = 0;
+    boolean mayCut = slices;
     for (; ahead != null && ahead.hasKeyOf(first); advance()) {
+      if (mayCut && bytes >= CHUNK_BYTES && count == rows.size()) {
+        joint = rows.getLast();
+        break;
+      }
       count++;
       bytes += ahead.bytes().length + ROW_OVERHEAD_BYTES;
       if (bytes <= MAX_KEY_BYTES) {
         Row row = packing.unpack(ahead);
         bytes += (long) row.state().record().getUserMetadataCount() * ENTRY_OVERHEAD_BYTES;
+        mayCut &= row.rank() != 0 && (rows.isEmpty() || row.rank() < rows.getLast().rank());
         rows.add(row);
       }
     }
     if (count == rows.size()) {
-      chunk.add(first.bucket(), new KeyRows(rows));
+      chunk.add(first.bucket(), new KeyRows(rows, new KeyRows.Slice(isFirst, joint == null)));
     } else {
       chunk.leftOut.unsettled(
           rows.getFirst().place(),
