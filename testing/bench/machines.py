@@ -18,8 +18,9 @@ from pathlib import Path
 
 import machines_fleet
 import machines_report
-from machines_host import (BARE, HERE, PORTS, QUARRY, ROLES, Machine, Metrics, addresses_at, sleep_until,
-                           split, thread_seconds)
+import machines_time
+from machines_host import (BARE, HERE, PORTS, QUARRY, ROLES, Machine, Metrics, addresses_at,
+                           machine_counters, sleep_until, split, thread_seconds)
 
 # A JVM must start and connect before the warm-up begins, or that shard's traffic is lost.
 LEAST_NOTICE_SECONDS = 5
@@ -194,11 +195,7 @@ def record(machine, *_):
     with open(machine.results / "seconds.jsonl", "a", buffering=1) as file:
         while True:
             time.sleep(1 - time.time() % 1)
-            ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
-            sample = {"time": int(time.time()), "ticks": sum(ticks), "idle_ticks": ticks[3] + ticks[4],
-                      "nice_ticks": ticks[1], "stolen_ticks": ticks[7]}
-            tcp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line]
-            sample.update({name: int(count) for name, count in zip(*tcp) if name.endswith("Segs")})
+            sample = {"time": int(time.time()), **machine_counters()}
             if pid := machine.pid("node" if machine.is_node else "bench"):
                 sample.update(thread_seconds(pid))
             print(json.dumps({**sample, **(metrics.read() if metrics else {})}), file=file)
@@ -255,6 +252,7 @@ def parser():
     one.add_argument("--all", action="store_true", help="and all else that was started here")
     step(record, "record each second; 'start' runs this")
     machines_report.describe(step(machines_report.report, "sum up a run from gathered results", local=False))
+    machines_time.describe(step(machines_time.shares, "say where a stretch's time went", local=False))
     one = step(machines_report.fill, "say how long the listeners took to be ready", local=False)
     one.add_argument("folder", type=Path, help="holds every machine's results, at any depth")
     one.add_argument("start_at", type=int, metavar="EPOCH_SECONDS", help="as given to 'start'")

@@ -9,6 +9,7 @@ import ssl
 import subprocess
 import sys
 import time
+from collections import Counter
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
@@ -23,7 +24,8 @@ ROLES = ("voters", "listeners", "generators", "observers")
 METRICS = ("is_leader term ready children cpu_seconds_total peer_sent_bytes_total relayed_bytes_total"
            " snapshot_sent_bytes_total reads_total refused_reads_total writes_total checks_total"
            " keys parent_changes_total uncached_reads_total snapshot_received_bytes_total routed_ranges"
-           " catch_up_remaining_bytes merge_backlog_ratio memory_ratio connections").split()
+           " catch_up_remaining_bytes merge_backlog_ratio memory_ratio connections pages_read_total"
+           " staleness_seconds applied_index store_bytes store_written_bytes_total").split()
 TIMERS = re.compile(r"\w+_seconds_(sum|count)\b")
 
 # Ledgerview gets these to itself, if that leaves the generator beside it at least twice as many.
@@ -125,15 +127,32 @@ def began_at(pid):
 
 
 def thread_seconds(pid):
-    """Returns the CPU time of a process's live threads, by their names less any numbers."""
-    seconds = {}
+    """Returns how long a process's live threads ran, and queued for a core, by their names less numbers."""
+    seconds = Counter()
     for task in Path(f"/proc/{pid}/task").glob("*"):
         try:
-            name = "thread_" + re.sub(r"[-#\d\s]+$", "", (task / "comm").read_text())
-            seconds[name] = seconds.get(name, 0) + int((task / "schedstat").read_text().split()[0]) / 1e9
+            name = re.sub(r"[-#\d\s]+$", "", (task / "comm").read_text())
+            ran, queued, _ = (task / "schedstat").read_text().split()
+            seconds.update({"thread_" + name: int(ran) / 1e9, "queued_" + name: int(queued) / 1e9})
         except (FileNotFoundError, ProcessLookupError):  # It has just ended.
             continue
     return seconds
+
+
+def machine_counters():
+    """Returns the kernel's counters for this machine's processors, disks and TCP."""
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    counters = Counter(ticks=sum(ticks), idle_ticks=ticks[3] + ticks[4], nice_ticks=ticks[1],
+                       kernel_ticks=ticks[2] + ticks[5] + ticks[6], disk_wait_ticks=ticks[4],
+                       stolen_ticks=ticks[7])
+    for disk in Path("/sys/block").iterdir():
+        if (disk / "device").exists():
+            stat = [int(word) for word in (disk / "stat").read_text().split()]
+            counters.update(disk_reads=stat[0], disk_read_ms=stat[3], disk_written_bytes=512 * stat[6],
+                            disk_busy_ms=stat[9])
+    tcp = [line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if "Tcp:" in line]
+    counters.update({name: int(count) for name, count in zip(*tcp) if name.endswith("Segs")})
+    return counters
 
 
 class Metrics:
