@@ -13,7 +13,7 @@ def describe(parser):
     parser.add_argument("folder", type=Path, help="holds every machine's results, at any depth")
     parser.add_argument("start_at", type=int, metavar="EPOCH_SECONDS")
     parser.add_argument("seconds", type=int)
-    parser.add_argument("--each", action="store_true", help="every machine by itself, and not its role's mean")
+    parser.add_argument("--each", action="store_true", help="each machine, and not its role's mean")
 
 
 def role_of(name, samples, seconds):
