@@ -16,6 +16,8 @@ BUILT = "cat target/ci/built.tar"
 # Maven goes on after a failure, which the reports show.
 GO_ON = "--fail-at-end -Dmaven.test.failure.ignore"
 RELEASES = sorted(re.findall(r"\[(\d+\.\d+\.\d+)\]=", Path(".ci/build-release").read_text()))
+# Those whose clusters upgrade node by node.
+ROLLING_RELEASES = ("0.5.0", "0.6.0")
 TOOLS = ("build", "s3-tools", *(f"release-{version}" for version in RELEASES))
 SEEDS = "quarry.meta.simulation.SeedsTest#everySeedKeepsEveryPromiseAndTogetherTheyReachEveryRarePath"
 CASE_OPTIONS = {"pages-agree-under-faults": "--cuts --voters", "refused-batches": "--faults"}
@@ -56,8 +58,9 @@ def fixed() -> list[Job]:
         fault_run("large", "--large --voters 3 --listeners 4 --seconds 180"),
         fault_run("ranges", "--large --ranges --voters 3 --listeners 4 --seconds 120 --only "
                   "kill-listeners,pause-listeners,empty-disk,old-disk,left-behind,kill-leader,isolate-some"),
-        fault_run("upgrade", "--voters 3 --listeners 3 --seconds 90 "
-                  f"--upgrade-from target/release-{RELEASES[-1]}/cli/target/lib", f"release-{RELEASES[-1]}"),
+        *(fault_run(f"upgrade-{version}", "--voters 3 --listeners 3 --seconds 90 "
+                    f"--upgrade-from target/release-{version}/cli/target/lib", f"release-{version}")
+          for version in ROLLING_RELEASES),
         *(case(script) for script in sorted(Path("testing/cases").iterdir()) if is_program(script)),
     ]
 

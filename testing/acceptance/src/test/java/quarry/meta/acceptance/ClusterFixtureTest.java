@@ -76,7 +76,7 @@ class ClusterFixtureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.5.0-level-2", "0.5.0"})
+  @ValueSource(strings = {"0.5.0-level-2", "0.5.0", "0.6.0"})
   void itsExportMatchesAndItsArchiveAndItsMirrorGoOn(String fixture) throws IOException {
     start(fixture);
     client.readIndex();
@@ -104,7 +104,7 @@ class ClusterFixtureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.5.0-level-2", "0.5.0"})
+  @ValueSource(strings = {"0.5.0-level-2", "0.5.0", "0.6.0"})
   @EnabledIfEnvironmentVariable(named = "QUARRY_TEST_POSTGRES", matches = ".+")
   void itsMirrorGoesOnInPostgres(String fixture) throws Exception {
     start(fixture);
@@ -119,6 +119,21 @@ class ClusterFixtureTest {
     } finally {
       execute(server, "DROP DATABASE " + name + " WITH (FORCE)");
     }
+  }
+
+  @Test
+  void aClusterOfLevelFourServesItsVersionsAndItsUnprovedMark() throws IOException {
+    start("0.6.0");
+
+    assertServes(NODES);
+    assertThat(
+            Cli.PLAIN
+                .ok("ls", "kept", "--versions", "--seeds", address("listener-1"))
+                .out()
+                .lines())
+        .hasSize(5);
+    assertThat(client.bucketsWithUnprovedMarks()).containsExactly("photos");
+    assertThat(client.requiringCompleteBuckets().stat("photos", "new").object()).isPresent();
   }
 
   /** The sole voter had counted the bucket "first", and 65,000 or 130,000 keys of "lake". */

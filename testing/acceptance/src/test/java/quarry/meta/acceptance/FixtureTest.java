@@ -41,6 +41,7 @@ import quarry.meta.protocol.wire.PartPage;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.VersionPage;
 import quarry.meta.server.NodeConfig;
 import quarry.meta.storage.ReplicaStorage;
 import quarry.meta.storage.StorageOptions;
@@ -53,7 +54,16 @@ import quarry.meta.storage.runs.RunOptions;
 /** Opens files that an earlier build wrote. A failure here means that an upgrade would fail too. */
 @ParameterizedClass
 @ValueSource(
-    strings = {"0.1.0", "0.1.0-three-voters", "0.2.0", "0.3.0", "0.4.0", "0.5.0-level-2", "0.5.0"})
+    strings = {
+      "0.1.0",
+      "0.1.0-three-voters",
+      "0.2.0",
+      "0.3.0",
+      "0.4.0",
+      "0.5.0-level-2",
+      "0.5.0",
+      "0.6.0"
+    })
 class FixtureTest {
   private final String release;
 
@@ -172,9 +182,13 @@ class FixtureTest {
         .containsExactly(1000L, "abc", "GLACIER");
     assertThat(stat(namespace, "gone").getError()).isEqualTo(ErrorCode.NO_SUCH_KEY);
     boolean hasLevelThree = release.compareTo("0.4.0") >= 0 && !release.endsWith("level-2");
-    assertThat(namespace.totals().objects()).isEqualTo(hasLevelThree ? 5 : 2);
+    boolean hasLevelFour = release.compareTo("0.6.0") >= 0;
+    assertThat(namespace.totals().objects()).isEqualTo(hasLevelFour ? 6 : hasLevelThree ? 5 : 2);
     if (hasLevelThree) {
       assertLevelThree(namespace);
+    }
+    if (hasLevelFour) {
+      assertLevelFour(namespace);
     }
     try (Audit audit = namespace.startAudit()) {
       assertThat(audit.step(100)).isEqualTo(Audit.Verdict.MATCHES);
@@ -193,6 +207,14 @@ class FixtureTest {
     assertThat(PartPage.parseFrom(read(namespace, "list_parts {bucket: 'shared' key: 'parts'}")))
         .asString()
         .contains("blob-whole");
+  }
+
+  private static void assertLevelFour(Namespace namespace) throws IOException {
+    assertThat(
+            VersionPage.parseFrom(read(namespace, "list_versions {bucket: 'kept'}"))
+                .getVersionsList())
+        .map(version -> version.getDeleteMarker() ? "marker" : version.getEtag())
+        .containsExactly("current", "old", "before-versioning", "marker", "hidden");
   }
 
   private static ByteString read(Namespace namespace, String request) throws IOException {

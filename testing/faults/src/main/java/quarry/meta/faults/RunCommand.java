@@ -91,7 +91,8 @@ final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--upgrade-from",
       paramLabel = "LIB",
-      description = "Begin on the jars of 0.5.0 in this folder, and upgrade in a run of its own.")
+      description =
+          "Begin on the jars of 0.5.0 or 0.6.0 in this folder, and upgrade in a run of its own.")
   private @Nullable Path oldLib;
 
   @Option(
