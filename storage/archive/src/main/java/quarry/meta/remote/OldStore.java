@@ -11,12 +11,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.GetBucketAclResponse;
 import software.amazon.awssdk.services.s3.model.ObjectLockEnabled;
 import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /**
  * Reads what a migration needs of the store whose buckets it takes over. It writes nothing there.
@@ -36,13 +40,23 @@ public final class OldStore implements Closeable {
     LIFECYCLE
   }
 
+  /** An object of a listing. Its etag has no quotes. */
+  public record Listed(String key, long size, String etag) {
+    Listed(S3Object object) {
+      this(object.key(), object.size(), Objects.toString(object.eTag(), "").replace("\"", ""));
+    }
+  }
+
   private final S3Client s3;
 
   public OldStore(StoreEndpoint endpoint, int connections) throws IOException {
     this.s3 = endpoint.connect(connections);
   }
 
-  /** Returns an object's headers by their names in lower case, or nothing if it is missing. */
+  /**
+   * Returns an object's headers by their names in lower case, or nothing if it is missing. Each
+   * character stands for one byte.
+   */
   public Optional<Map<String, String>> head(String bucket, String key) {
     try {
       Map<String, String> headers = new TreeMap<>();
@@ -67,12 +81,15 @@ public final class OldStore implements Closeable {
         () -> !s3.getObjectTagging(get -> get.bucket(bucket).key(key)).tagSet().isEmpty());
   }
 
-  public boolean isEmpty(String bucket) {
+  /** Hands a reader all of a bucket's current objects, in the store's own order. */
+  public void list(String bucket, Consumer<Stream<Listed>> reader) {
     try {
-      return !s3.listObjectsV2Paginator(list -> list.bucket(bucket))
-          .contents()
-          .iterator()
-          .hasNext();
+      reader.accept(
+          s3
+              .listObjectsV2Paginator(list -> list.bucket(bucket).encodingType(EncodingType.URL))
+              .contents()
+              .stream()
+              .map(Listed::new));
     } catch (SdkException e) {
       throw failure(bucket, e);
     }

@@ -329,12 +329,33 @@ class MigrationPageTest {
     ok(steps().get(0) + steps().get(1));
     startNewStore();
     put("unlisted");
-    assertThat(refused(cutover("first.jsonl"))).contains("but the old store does");
+    assertThat(refused(cutover("first.jsonl")))
+        .contains("1 objects of the old store", "lake/unlisted");
     old.deleteObject(delete -> delete.bucket(BUCKET).key("unlisted"));
 
     assertThat(ok(steps().get(3))).contains("lake is ready");
 
     assertThat(client.migrations().tracking(BUCKET).getState()).isNotEqualTo(State.MIGRATING);
+  }
+
+  /** SeaweedFS lists "a/b" before "a.b", which sorts first. */
+  @Test
+  void soIsAnyBucketOnlyIfItsInventoryEqualsTheOldStoresWholeListing() throws Exception {
+    Stream.of("a.b", "a/b", "z").forEach(this::put);
+    ok(steps().get(0) + steps().get(1));
+    startNewStore();
+
+    for (String hole : List.of("0-before", "between", "zz-after")) {
+      put(hole);
+      assertThat(refused(cutover("first.jsonl"))).contains("1 objects of the old", "lake/" + hole);
+      old.deleteObject(delete -> delete.bucket(BUCKET).key(hole));
+    }
+    Original listed = originalOf("z");
+    store("z", new Original("other", "text/csv", "team"));
+    assertThat(refused(cutover("first.jsonl"))).contains("lake/z' has another etag");
+    store("z", listed);
+
+    assertThat(ok(cutover("first.jsonl"))).contains("lake is ready");
   }
 
   private void startNewStore() throws IOException {

@@ -19,9 +19,9 @@ import quarry.meta.remote.OldStore;
 
 /**
  * Decides whether buckets' records can take the place of the old store's index. They can only if
- * they equal an inventory from after the writers were paused, each has its headers, the new store
- * finds its data, and the bucket has nothing that would then be lost or no longer enforced. For one
- * use, by one thread.
+ * they equal both an inventory from after the writers were paused and the old store's listing, each
+ * has its headers, the new store finds its data, and the bucket has nothing that would then be lost
+ * or no longer enforced. For one use, by one thread.
  */
 public final class Cutover {
   /** The store that takes over. Thread-safe. */
@@ -38,6 +38,7 @@ public final class Cutover {
   private final NewStore newStore;
   private final Instant pausedAt;
   private final ObjectChecks objects;
+  private final Observer observer;
 
   /** The obstacles of each bucket that the walk has reached, apart from its keys'. */
   private final Map<String, List<String>> ofBuckets = new HashMap<>();
@@ -61,6 +62,7 @@ public final class Cutover {
     this.oldStore = oldStore;
     this.newStore = newStore;
     this.pausedAt = pausedAt;
+    this.observer = observer;
     this.objects = new ObjectChecks(client, oldStore, newStore, rate, observer);
   }
 
@@ -116,9 +118,24 @@ public final class Cutover {
         "records that lack their headers; run 'quarry-meta migration headers'");
     add(found, failures.unread().get(), "records whose data the new store does not give");
     add(found, failures.tagged().get(), "objects whose tags would be lost");
-    // An inventory that failed can be empty too.
-    if (found.isEmpty() && bucket.same == 0 && !oldStore.isEmpty(bucket.bucket())) {
-      found.add("the inventory lists no object, but the old store does");
+    return found.isEmpty() ? obstaclesInListing(bucket) : found;
+  }
+
+  /** The records equal the inventory by now, so what they lack, it lacks. */
+  private List<String> obstaclesInListing(BucketComparison bucket) {
+    OldListing listing = new OldListing(client, bucket.bucket(), observer);
+    oldStore.list(bucket.bucket(), listing::check);
+    List<String> found = new ArrayList<>();
+    add(
+        found,
+        listing.unrecorded(),
+        "objects of the old store that the inventory lacks; make a whole one, with no writer"
+            + " running");
+    if (found.isEmpty()) {
+      add(
+          found,
+          bucket.same - listing.recorded(),
+          "objects of the inventory that the old store no longer has; make a new one");
     }
     return found;
   }
