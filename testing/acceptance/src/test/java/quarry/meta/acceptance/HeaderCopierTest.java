@@ -1,5 +1,7 @@
 package quarry.meta.acceptance;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -80,6 +82,27 @@ class HeaderCopierTest {
                 .setVersion(before.getVersion())
                 .build())
         .isEqualTo(before);
+  }
+
+  @Test
+  void aHeadersBytesAreReadAsUtf8OrItsObjectIsLeft() {
+    client.batch(bucket, List.of(PutOp.of("latin", 1, "e"), PutOp.of("utf", 1, "e")));
+    String text = "a; name=résumé 😀 à";
+
+    Result result =
+        copy(
+            FAST,
+            key -> {
+              String sent = key.equals("utf") ? new String(text.getBytes(UTF_8), ISO_8859_1) : "é";
+              return head("content-type", sent, "content-disposition", sent, "x-amz-meta-a", sent);
+            });
+
+    assertThat(result).isEqualTo(new Result(1, 0, 1));
+    assertThat(notices).singleElement().asString().contains("latin", "not UTF-8");
+    assertThat(recordOf("utf").getContentType()).isEqualTo(text);
+    assertThat(recordOf("utf").getUserMetadataList())
+        .map(MetadataEntry::getValue)
+        .containsExactlyInAnyOrder("whole", text, text);
   }
 
   @Test

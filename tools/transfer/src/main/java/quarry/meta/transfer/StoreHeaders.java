@@ -1,5 +1,9 @@
 package quarry.meta.transfer;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.charset.CharacterCodingException;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.apache.commons.codec.DecoderException;
@@ -58,7 +62,7 @@ final class StoreHeaders {
     }
     ObjectRecord.Builder whole =
         record.toBuilder()
-            .setContentType(headers.getOrDefault("content-type", ""))
+            .setContentType(text(headers.getOrDefault("content-type", "")))
             .setStorageClass(headers.getOrDefault("x-amz-storage-class", StorageClasses.of(record)))
             .clearUserMetadata()
             .addUserMetadata(WHOLE);
@@ -67,13 +71,22 @@ final class StoreHeaders {
       if (name.startsWith(METADATA)) {
         whole
             .addUserMetadataBuilder()
-            .setName(name.substring(METADATA.length()))
-            .setValue(decoded(header.getValue()));
+            .setName(text(name.substring(METADATA.length())))
+            .setValue(decoded(text(header.getValue())));
       } else if (KEPT.matcher(name).matches()) {
-        whole.addUserMetadataBuilder().setName(":" + name).setValue(header.getValue());
+        whole.addUserMetadataBuilder().setName(":" + name).setValue(text(header.getValue()));
       }
     }
     return whole.build();
+  }
+
+  /** An HTTP client gives each byte of a header as one character. */
+  private static String text(String bytes) throws BadRow {
+    try {
+      return UTF_8.newDecoder().decode(ISO_8859_1.encode(bytes)).toString();
+    } catch (CharacterCodingException e) {
+      throw new BadRow("a header of the object is not UTF-8; import a row that has its headers");
+    }
   }
 
   /** S3 sends text outside ASCII as the encoded words of RFC 2047, and a record holds the text. */
