@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Cursor;
+import quarry.meta.client.DeleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.Snapshot;
@@ -50,7 +51,7 @@ class CompareLogTest {
     cluster.awaitReady(IP);
     client = cluster.client(cluster.at(IP));
     List.of("logs", "data").forEach(client::createBucket);
-    client.updateBucket("data", BucketUpdate.of().complete(true));
+    client.updateBucket("data", BucketUpdate.of().complete(true).proved());
     client.put("data", PutOp.of("listed", 1, "e").modified(Instant.ofEpochMilli(1500)));
   }
 
@@ -131,6 +132,21 @@ class CompareLogTest {
 
     assertThat(compare("tenant", early)).contains("1 undecided", "no longer goes back");
     assertThat(compare("tenant", beginInventory())).contains("1 different", "no longer marked");
+  }
+
+  @Test
+  void aShortLogCannotShowThatNobodyUncoveredAnOldVersion() throws IOException {
+    client.updateBucket("data", BucketUpdate.of().enableVersioning());
+    client.put("data", PutOp.of("hidden", 1, "e"));
+    String marker = client.delete("data", "hidden").versionId().orElseThrow();
+    Instant early = beginInventory();
+    client.delete("data", DeleteOp.of("hidden").versionId(marker));
+    Cursor written = client.cursor();
+    await()
+        .atMost(MixedCluster.PATIENCE)
+        .until(() -> ImportOrderTest.fillsLogPast(client, written));
+
+    assertThat(compare("admin", early)).contains("0 different, 1 undecided", "no longer goes back");
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Cursor;
+import quarry.meta.client.DeleteOp;
 import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -45,7 +46,7 @@ class CompareTest {
     client = cluster.client();
     cli = new Cli(cluster.dir());
     bucket = cluster.newBucket();
-    client.updateBucket(bucket, BucketUpdate.of().complete(true));
+    client.updateBucket(bucket, BucketUpdate.of().complete(true).proved());
   }
 
   @Test
@@ -74,6 +75,28 @@ class CompareTest {
 
     assertThat(compare(asOf, "key,size,etag\nmoved,1,e\n").out())
         .contains("0 the same, 2 changed since the inventory, 0 different");
+  }
+
+  @Test
+  void norIsAnUndeleteThoughARollbackExplainsNoUnlistedKey() throws IOException {
+    put("null-version");
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    put("numbered");
+    List<DeleteOp> undeletes =
+        Stream.of("null-version", "numbered")
+            .map(key -> DeleteOp.of(key).versionId(client.delete(bucket, key).versionId().get()))
+            .toList();
+    Instant asOf = beginInventory();
+    undeletes.forEach(undelete -> client.delete(bucket, undelete));
+
+    assertThat(compare(asOf, "key,size,etag\n").out())
+        .contains("2 changed since the inventory, 0 different");
+    assertThat(isComplete(bucket)).isTrue();
+
+    String newest = client.put(bucket, PutOp.of("numbered", 2, "f")).versionId().orElseThrow();
+    asOf = beginInventory();
+    client.delete(bucket, DeleteOp.of("numbered").versionId(newest));
+    assertThat(compare(asOf, "key,size,etag\n").out()).contains("0 changed", "2 different");
   }
 
   @Test
@@ -122,8 +145,8 @@ class CompareTest {
             .mapToObj(i -> bucket + ",k" + i + ",1,e," + LONG_AGO + "\n")
             .collect(joining("", "bucket,key,size,etag,modified\n", ""));
     cli.ok("import", Files.writeString(dir.resolve("first.csv"), rows), "--state-dir", dir);
-    client.updateBucket(bucket, BucketUpdate.of().complete(true));
-    client.updateBucket(other, BucketUpdate.of().complete(true));
+    client.updateBucket(bucket, BucketUpdate.of().complete(true).proved());
+    client.updateBucket(other, BucketUpdate.of().complete(true).proved());
 
     Cli.Run run = compare(beginInventory(), rows + other + ",a,1,e,\nnever-made,a,1,e,\n");
 

@@ -10,6 +10,8 @@ public final class BucketComparison {
   /** The earliest time that the log can have given to a write since then. */
   final long sinceMs;
 
+  boolean keepsVersions;
+
   long same;
   long changed;
   long different;

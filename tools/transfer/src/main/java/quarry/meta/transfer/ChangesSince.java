@@ -1,8 +1,11 @@
 package quarry.meta.transfer;
 
+import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.ChangePages;
 import quarry.meta.client.ChangeStream;
@@ -13,15 +16,29 @@ import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
 
 /** Reads the changes from a time until now. */
 record ChangesSince(QuarryClient client, long sinceMs) {
   /** Takes what the log has, in its order. */
   interface Reader {
-    void onChange(Change change, long timeMs);
+    /**
+     * Takes a change to a key's current object.
+     *
+     * @param isUncovered whether its new record was an old version, which a removal has uncovered
+     */
+    void onChange(Change change, long timeMs, boolean isUncovered);
 
     /** The changes so far may be from before this time, whatever their own times say. */
     void onSetBack(long timeMs);
+  }
+
+  /** The time tells a null version from the one that replaces it. */
+  private record Version(String bucket, ByteString key, long id, long modifiedMs) {
+    static Version of(Change change, ObjectRecord record) {
+      return new Version(
+          change.getBucket(), change.getKey(), record.getVersionId(), record.getModifiedMs());
+    }
   }
 
   /** What follows an index of the log. */
@@ -98,12 +115,25 @@ record ChangesSince(QuarryClient client, long sinceMs) {
         }
         lastMs = entry.getTimeMs();
         afterFirstMs = Math.min(afterFirstMs, entry.getTimeMs() + 1);
-        entry.getChangesList().stream()
-            .filter(change -> change.getKind() == Change.Kind.OBJECT)
-            .forEach(change -> reader.onChange(change, entry.getTimeMs()));
+        handOver(entry, reader);
       }
     }
     return afterFirstMs;
+  }
+
+  private static void handOver(ChangeEntry entry, Reader reader) {
+    Set<Version> noLongerOld =
+        entry.getChangesList().stream()
+            .filter(change -> change.getKind() == Change.Kind.OLD_VERSION && !change.hasAfter())
+            .map(change -> Version.of(change, change.getBefore()))
+            .collect(Collectors.toSet());
+    for (Change change : entry.getChangesList()) {
+      if (change.getKind() == Change.Kind.OBJECT) {
+        boolean isUncovered =
+            change.hasAfter() && noLongerOld.contains(Version.of(change, change.getAfter()));
+        reader.onChange(change, entry.getTimeMs(), isUncovered);
+      }
+    }
   }
 
   private Next probe(long index, long end) {

@@ -20,6 +20,7 @@ import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectInfo;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Versioning;
 
 /**
  * Compares buckets with the store's inventory while both take writes, in bounded memory. It sorts
@@ -134,6 +135,8 @@ public final class Comparer {
     finishBucket();
     results.add(requireNonNull(waiting.remove(bucket)));
     if (client.statBucket(bucket).isPresent()) {
+      results.getLast().keepsVersions =
+          client.describeBucket(bucket).value().versioning() != Versioning.UNVERSIONED;
       visitor.onBucket(results.getLast());
       pages = client.listAll(ListQuery.of(bucket).fullRecords()).iterator();
       advance();

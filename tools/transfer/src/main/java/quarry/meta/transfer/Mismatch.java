@@ -26,8 +26,13 @@ record Mismatch(@Nullable Row listed, @Nullable OtherBody stored, String cause, 
     UNDECIDED
   }
 
-  /** If the log goes back to the inventory, and if it does not. */
-  record Verdicts(Verdict byWholeLog, Verdict byShortLog) {}
+  /** If the log goes back to the inventory, and if only the record can tell. */
+  record Verdicts(Verdict byWholeLog, Verdict byRecord) {
+    /** Removing a version uncovers an older record, and leaves no time in it. */
+    Verdict byShortLog(boolean keepsVersions) {
+      return keepsVersions && byRecord == DIFFERENT ? UNDECIDED : byRecord;
+    }
+  }
 
   /** A stored object whose body is not the row's, and whether it is from after the inventory. */
   record OtherBody(long size, String etag, boolean isLater) {}

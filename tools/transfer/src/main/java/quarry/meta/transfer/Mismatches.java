@@ -111,9 +111,11 @@ final class Mismatches implements ChangesSince.Reader {
   }
 
   @Override
-  public void onChange(Change change, long timeMs) {
+  public void onChange(Change change, long timeMs, boolean isUncovered) {
     excuseIf(
-        new Name(change.getBucket(), change.getKey()), timeMs, found -> explains(change, found));
+        new Name(change.getBucket(), change.getKey()),
+        timeMs,
+        found -> explains(change, found, isUncovered));
     // A rename may keep an old time.
     excuseIf(
         new Name(change.getBucket(), change.getMovedTo()),
@@ -121,10 +123,12 @@ final class Mismatches implements ChangesSince.Reader {
         moved -> moved.mismatch.listed() == null);
   }
 
-  private boolean explains(Change change, Pending found) {
+  private boolean explains(Change change, Pending found, boolean isUncovered) {
     if (found.mismatch.listed() == null) {
       // No put of an old record does, since an import may have just brought back a deleted key.
-      return change.hasAfter() && Mismatch.isFromAfter(change.getAfter(), found.counts.sinceMs);
+      // An undelete does: it shows that the key was hidden, as the inventory has it.
+      return (isUncovered && !change.hasBefore())
+          || (change.hasAfter() && Mismatch.isFromAfter(change.getAfter(), found.counts.sinceMs));
     }
     Name name = new Name(change.getBucket(), change.getKey());
     return (change.hasBefore() && explains(name, change.getBefore(), found.mismatch))
@@ -152,7 +156,7 @@ final class Mismatches implements ChangesSince.Reader {
     Mismatch.Verdict verdict =
         flaws.ofLength == null
             ? mismatch.verdicts().byWholeLog()
-            : mismatch.verdicts().byShortLog();
+            : mismatch.verdicts().byShortLog(left.counts.keepsVersions);
     if (explained.contains(left.name)) {
       verdict = Mismatch.Verdict.CHANGED;
     } else if (doubtedBodies.contains(left.name)) {
