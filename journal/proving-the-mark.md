@@ -23,7 +23,7 @@ A node's own S3 port passes every step, and so does the proxy for the HEADs of a
 
 The mark's row had one byte that meant nothing. It now says whether the mark was proved. Release 0.5.0 tests only that the row exists, so `upgrade` can record proofs before it raises the level.
 
-The cluster cannot check a proof, so `complete: true` in Java and JSON still sets a mark. Refusing it would only make such a caller send `proved` too. Those marks count as unproved, and `status` lists them.
+The cluster cannot check a proof, so in 0.6.0 `complete: true` in Java and JSON still set a mark, which counted as unproved. [That was wrong](bugs/programs-mark-buckets-without-a-proof.md).
 
 `upgrade` records a proof with an update that sets no mark. An update with `complete: true` would bring back a mark that an operator had cleared meanwhile.
 

@@ -117,6 +117,11 @@ class Cluster:
         return subprocess.check_output([COMMAND, *arguments], cwd=self.folder, env=self._environment,
                                        text=True)
 
+    def mark(self, bucket: str) -> None:
+        """Marks an existing bucket complete."""
+        script = ROOT / "testing/cases/proxy/mark-for-stand-in"
+        subprocess.run([script, bucket], env=self._environment, check=True)
+
     def start(self, node: str, *options: str) -> None:
         port = self.ports[node]
         if node in VOTERS:

@@ -80,7 +80,7 @@ def test_it_follows_a_buckets_mark(cluster, fs, new_bucket, s3_calls):
     assert not uses_s3()
     cluster.call("update-bucket", bucket=bucket, complete=False)
     assert uses_s3()
-    cluster.call("update-bucket", bucket=bucket, complete=True)
+    cluster.mark(bucket)
     eventually(lambda: not uses_s3())
 
 

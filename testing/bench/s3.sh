@@ -5,7 +5,7 @@
 # as much memory for a key as 16 GiB gives two billion keys.
 # Results go to standard output, and each round's figures to standard error. The settings below come from the environment.
 # With EARLIER, other builds, each behind its own proxy files, take turns with this one on the same cores, as nginx does.
-# Needs an idle machine with 16 cores, gcc, OpenSSL 3 with its headers, curl, haproxy and nginx.
+# Needs an idle machine with 16 cores, gcc, OpenSSL 3 with its headers, curl, jq, haproxy and nginx.
 # Usage: [EARLIER='FOLDER...'] testing/bench/s3.sh [direct] [head] [list] [page] [number] [ranges]
 set -euo pipefail
 
@@ -92,16 +92,8 @@ start_build() {
   await "$name" $((port + json))
   (send "$name" admin $s3 mode=mb keys=40000 conns=2 >/dev/null)
   (send "$name" admin $json mode=load conns=6 >/dev/null)
-  # The stand-in for Quarry could not pass the command's proof, so the buckets are marked over JSON.
-  "$quarry" ls --seeds "127.0.0.1:$port" --credentials "$dir/admin" --json | python3 -c '
-import http.client, json, ssl, sys
-node = http.client.HTTPSConnection("127.0.0.1", sys.argv[1], context=ssl.create_default_context(cafile=sys.argv[2] + "/ca.pem"))
-headers = {"Content-Type": "application/json", "Authorization": "Bearer " + dict(line.strip().split("=", 1) for line in open(sys.argv[2] + "/keys.env") if "=" in line)["QUARRY_META_TOKEN"]}
-for line in sys.stdin:
-    node.request("POST", "/v1/update-bucket", json.dumps({"bucket": json.loads(line)["name"], "complete": True}), headers)
-    reply = node.getresponse()
-    assert reply.status == 200, reply.read()
-    reply.read()' $((port + json)) "$dir/admin"
+  "$quarry" ls --seeds "127.0.0.1:$port" --credentials "$dir/admin" --json | jq -r .name |
+    QUARRY_META_SEEDS=127.0.0.1:$port QUARRY_META_CREDENTIALS=$dir/admin xargs "$bench/../cases/proxy/mark-for-stand-in"
   await "$name" $((port + listener_json))
   sed "s|:443 ssl|127.0.0.1:$((port + proxied)) ssl curves X25519:P-256|; /listener-2/d
     s|10.0.1.1:7102|127.0.0.1:$((port + listener_s3)) port $((port + listener_json))|; s|10.0.2.1:443|127.0.0.1:$quarry_port|

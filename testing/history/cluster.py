@@ -11,6 +11,7 @@ from http.client import HTTPException, HTTPSConnection
 from pathlib import Path
 
 DEPLOY = Path(__file__).resolve().parents[2] / "deploy/haproxy"
+MARK = Path(__file__).resolve().parents[1] / "cases/proxy/mark-for-stand-in"
 PROXY = "10.200.0.254"
 VOTERS = {f"voter-{n}": f"10.200.0.{n}" for n in range(1, 6)}
 LISTENERS = {f"listener-{n}": f"10.200.0.{10 + n}" for n in range(1, 5)}
@@ -93,6 +94,10 @@ class Cluster:
         if done.returncode:
             raise RuntimeError(f"{arguments}: {done.stdout}{done.stderr}")
         return done.stdout
+
+    def mark(self, bucket):
+        """There is no store here at which the command could prove the mark."""
+        subprocess.run([MARK, bucket], env=self.environment, check=True)
 
     def start(self, node, *extra):
         if node == "ledgerview":

@@ -96,9 +96,7 @@ class Run:
             self.start_proxy()
 
     def start_proxy(self):
-        # There is no store here at which the command could prove the mark.
-        mark = {"bucket": "lake", "complete": True}
-        wait_for("the mark", lambda: self.cluster.post("voter-1", "update-bucket", mark))
+        self.cluster.mark("lake")
         self.cluster.start_proxy()
         for _ in range(3):
             self.repeat(self.client(S3Client, "proxy", [PROXY]).read, 0.1)

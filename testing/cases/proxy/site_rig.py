@@ -191,8 +191,12 @@ class Site:
         need("proxy", self.s3(PROXY).list_buckets)
 
     def mark(self, complete=True, bucket="lake"):
-        """Over JSON, since the command proves the store first, and SeaweedFS keeps an index of its own."""
-        self.api("update-bucket", bucket=bucket, complete=complete)
+        """The command would prove the store first, and SeaweedFS keeps an index of its own."""
+        if complete:
+            admin = {"QUARRY_META_CREDENTIALS": f"{self.dir}/{self.folder}/admin"}
+            subprocess.run([ROOT / "testing/cases/proxy/mark-for-stand-in", bucket], env=self.env | admin, check=True)
+        else:
+            self.api("update-bucket", bucket=bucket, complete=False)
 
     def inventory(self, name, fields):
         """Writes an S3 Inventory of the store's bucket, and returns its manifest."""

@@ -36,6 +36,12 @@ final class UpgradeCommand extends ClientCommand {
         output.err().println("The format level was not raised.");
         return ExitCode.SOFTWARE;
       }
+    } else if (store.isGiven()) {
+      List<String> unmet = marksAreProved(client, report);
+      if (!unmet.isEmpty()) {
+        unmet.forEach(output.err()::println);
+        return ExitCode.SOFTWARE;
+      }
     }
     client.admin().upgrade();
     output.print(
@@ -65,19 +71,22 @@ final class UpgradeCommand extends ClientCommand {
     } else if (!report.oldNodes().isEmpty()) {
       return List.of("Upgrade " + String.join(", ", report.oldNodes()) + " first.");
     }
-    List<String> unproved = client.bucketsWithUnprovedMarks();
-    if (!unproved.isEmpty() && store.isGiven()) {
-      new MarkProofs(client, output)
-          .apply(store.endpoint("prove the marks"), unproved, BucketUpdate.of(), /* ifId= */ null);
-      unproved = client.bucketsWithUnprovedMarks();
-    }
-    if (!unproved.isEmpty()) {
+    // A leader of 0.6.0 took any mark that came with its bucket for proved, so all are tried.
+    long unproved =
+        store.isGiven()
+            ? new MarkProofs(client, output)
+                .apply(
+                    store.endpoint("prove the marks"), marked, BucketUpdate.of(), /* ifId= */ null)
+            : client.bucketsWithUnprovedMarks().size();
+    if (unproved > 0) {
       return List.of(
           "%,d buckets are marked complete with no proof that the store answers from their records."
-              .formatted(unproved.size()),
-          (store.isGiven() ? "Mend the store" : "Run this with --store URL")
+              .formatted(unproved),
+          (store.isGiven()
+                  ? "They are named above. Mend the store"
+                  : "'status' lists them. Run this with --store URL")
               + ", or move each bucket's reads to the store with 'update-bucket BUCKET"
-              + " --complete=false'. 'status' lists them.");
+              + " --complete=false'.");
     }
     // A leader of 0.5.0 keeps a proved mark when it stores a policy. This update is then refused.
     new BucketUpdates(client, output).apply(marked, BucketUpdate.of().proved(), (_, _) -> {});

@@ -23,9 +23,10 @@ public final class BucketUpdate {
    * listeners answer only for such buckets. Setting the mark takes a credential that may write to
    * every bucket; any writer of the bucket may clear it.
    *
-   * <p>A store sets it as it creates a bucket. Later the mark counts as unproved, unless {@code
-   * update-bucket --complete} sets it. Storing the {@link #setting} {@code policy} or {@code acl}
-   * clears it, and marking a bucket with either fails with PRECONDITION_FAILED.
+   * <p>A store sets it as it creates a bucket. Later, {@code update-bucket --complete} proves the
+   * store and sets it, and from format level 4 a new mark without that proof fails with
+   * PRECONDITION_FAILED. Storing the {@link #setting} {@code policy} or {@code acl} clears it, and
+   * marking a bucket with either fails with PRECONDITION_FAILED.
    */
   public BucketUpdate complete(boolean complete) {
     return new BucketUpdate(wire.toBuilder().setComplete(complete).build());

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Validation;
 import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.BucketRecord;
@@ -48,7 +49,8 @@ class CompleteMarkTest {
   private final TestNode node = TestNode.with("key");
 
   static Write.Builder mark(boolean complete) {
-    return Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setComplete(complete));
+    return Requests.write()
+        .setUpdateBucket(UpdateBucket.newBuilder().setComplete(complete).setProved(complete));
   }
 
   static Request ifComplete(Request read) {
@@ -85,12 +87,13 @@ class CompleteMarkTest {
   /** Writes are submitted in bursts, so that each is decided on others that are not yet applied. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-  void noBucketIsCompleteWhileItHasAPolicyOrAnAcl(int seed) {
+  void noBucketIsCompleteWithAPolicyOrAnAclOrNewlyMarkedWithoutAProof(int seed) {
     Random random = new Random(seed);
     Set<String> rules = new HashSet<>();
     boolean isMarked = false;
     boolean isProved = false;
     for (int burst = 0; burst < 100; burst++) {
+      node.formatLevel = burst < 10 * seed ? FormatLevel.THIRD : FormatLevel.FOURTH;
       List<CompletableFuture<Reply>> replies = new ArrayList<>();
       List<ErrorCode> expected = new ArrayList<>();
       for (int n = random.nextInt(4); n >= 0; n--) {
@@ -110,7 +113,10 @@ class CompleteMarkTest {
           case 4 -> update.setComplete(false);
           default -> {}
         }
-        boolean isRefused = !after.isEmpty() && (update.getComplete() || update.getProved());
+        boolean lacksProof =
+            update.getComplete() && !update.getProved() && !isMarked && burst >= 10 * seed;
+        boolean isRefused =
+            lacksProof || (!after.isEmpty() && (update.getComplete() || update.getProved()));
         expected.add(isRefused ? ErrorCode.PRECONDITION_FAILED : ErrorCode.OK);
         replies.add(node.submit(Requests.request(Requests.write().setUpdateBucket(update))));
         if (!isRefused) {
@@ -126,8 +132,10 @@ class CompleteMarkTest {
     }
   }
 
-  @Test
-  void aMarkThatIsSetAsTheBucketIsMadeNeedsNoProof() {
+  @ParameterizedTest
+  @ValueSource(ints = {FormatLevel.THIRD, FormatLevel.FOURTH})
+  void aMarkThatIsSetAsTheBucketIsMadeNeedsNoProofFromLevelFour(int level) {
+    node.formatLevel = level;
     node.write(Requests.delete("key"));
     node.write(Requests.deleteBucket());
     UpdateBucket.Builder initial = UpdateBucket.newBuilder().setComplete(true);
@@ -145,7 +153,7 @@ class CompleteMarkTest {
     assertThat(create.apply(initial.clone().putSettings("acl", Requests.utf8("x"))))
         .isEqualTo(ErrorCode.PRECONDITION_FAILED);
     assertThat(create.apply(initial)).isEqualTo(ErrorCode.OK);
-    assertThat(statBucket().getProved()).isTrue();
+    assertThat(statBucket().getProved()).isEqualTo(level == FormatLevel.FOURTH);
   }
 
   @Test

@@ -19,6 +19,9 @@ public enum Feature {
   /** The log has the digest of each replaced record whose inline body it leaves out. */
   OLD_DIGESTS(FormatLevel.FOURTH),
 
+  /** The leader marks a bucket that exists as complete only with a proof. */
+  PROVED_MARKS(FormatLevel.FOURTH),
+
   /** A listener's store, and so a checkpoint that it sends, may have more than three levels. */
   DEEP_LISTENER_STORE(FormatLevel.FOURTH),
   ;

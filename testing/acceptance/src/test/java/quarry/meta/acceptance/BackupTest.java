@@ -42,7 +42,7 @@ class BackupTest {
   void aBackupTakenUnderTrafficRestoresAsANewClusterAtOneIndex(SharedCluster old) throws Exception {
     String bucket = old.newBucket();
     String emptyBucket = old.newBucket();
-    old.client().updateBucket(bucket, BucketUpdate.of().complete(true));
+    old.client().updateBucket(bucket, BucketUpdate.of().complete(true).proved());
     ByteString body = ByteString.copyFromUtf8("done");
     old.client()
         .put(bucket, PutOp.of("é/_SUCCESS", 4, "x").body(body).location(body).metadata("a", "b"));

@@ -256,7 +256,7 @@ class ConnectorTest {
   }
 
   private void mark(boolean complete) {
-    cluster.client().updateBucket(bucket, BucketUpdate.of().complete(complete));
+    cluster.client().updateBucket(bucket, BucketUpdate.of().complete(complete).proved());
   }
 
   private static boolean usesS3(S3AFileSystem files) throws IOException {

@@ -52,7 +52,7 @@ final class HadoopFiles {
         .map(key -> PutOp.of(key, key.length(), "e" + key.hashCode()))
         .gather(Gatherers.windowFixed(1000))
         .forEach(puts -> client.batch(bucket, puts));
-    client.updateBucket(bucket, BucketUpdate.of().complete(true));
+    client.updateBucket(bucket, BucketUpdate.of().complete(true).proved());
   }
 
   /** How many HEAD and list requests a file system has sent by S3. */

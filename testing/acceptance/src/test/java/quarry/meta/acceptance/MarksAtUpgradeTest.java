@@ -34,6 +34,9 @@ class MarksAtUpgradeTest {
       assertRefused(cluster, upgrade(cluster), "Upgrade voter-1 first");
 
       cluster.restart("voter-1", Build.NEW);
+      assertThat(cluster.run(Build.NEW, "status").out()).contains("whose mark nobody has proved");
+      assertThat(cluster.run(Build.NEW, "status --json").out())
+          .contains("\"unprovedMarks\":[\"guarded\",\"plain\"]");
       assertRefused(cluster, upgrade(cluster), "--store URL");
       assertRefused(cluster, upgrade(cluster, Design.OWN_INDEX), "plain is not proved");
       assertRefused(cluster, upgrade(cluster, Design.RECORDS), "guarded is not proved");
@@ -51,6 +54,10 @@ class MarksAtUpgradeTest {
       Cli.Run last = upgrade(cluster);
       assertThat(last.code()).as(last.err()).isZero();
       assertThat(marked(cluster)).containsExactly("plain");
+
+      Cli.Run again = upgrade(cluster, Design.OWN_INDEX);
+      assertThat(again.code()).isOne();
+      assertThat(again.err()).contains("plain is not proved");
     }
   }
 

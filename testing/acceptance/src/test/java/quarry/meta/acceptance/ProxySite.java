@@ -145,7 +145,7 @@ final class ProxySite implements AutoCloseable {
   /** Marks {@link #BUCKET} complete on the test's word, as release 0.5.0 let an operator do. */
   void markWithoutProof() throws IOException {
     try (QuarryClient client = connect()) {
-      client.updateBucket(BUCKET, BucketUpdate.of().complete(true));
+      client.updateBucket(BUCKET, BucketUpdate.of().complete(true).proved());
     }
     python("await_listeners", BUCKET);
   }

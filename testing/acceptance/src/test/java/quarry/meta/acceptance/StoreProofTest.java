@@ -1,6 +1,7 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static quarry.meta.acceptance.StandInStore.KEY;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -113,7 +114,7 @@ class StoreProofTest {
     String full = cluster.newBucket();
     String guarded = cluster.newBucket();
     client.put(taken, PutOp.of(KEY, 0, "mine"));
-    client.updateBucket(taken, BucketUpdate.of().complete(true));
+    client.updateBucket(taken, BucketUpdate.of().complete(true).proved());
     client.updateBucket(full, BucketUpdate.of().quotaObjects(0));
     client.updateBucket(
         guarded, BucketUpdate.of().setting("policy", ByteString.copyFromUtf8("{}")));
@@ -133,21 +134,10 @@ class StoreProofTest {
   }
 
   @Test
-  void statusListsAMarkUntilItIsProved() throws IOException {
-    client.updateBucket(bucket, BucketUpdate.of().complete(true));
-    assertThat(unprovedMarks()).contains(bucket);
-    assertThat(cli.run("status", "--timeout", 60).out()).contains("whose mark nobody has proved");
-
-    assertThat(mark(Design.RECORDS, bucket).code()).isZero();
-    assertThat(unprovedMarks()).doesNotContain(bucket);
-  }
-
-  private Stream<String> unprovedMarks() {
-    return cli.run("status", "--json", "--timeout", 60)
-        .json()
-        .required("unprovedMarks")
-        .valueStream()
-        .map(JsonNode::asText);
+  void aProgramCannotMarkABucketThatExists() {
+    assertThatThrownBy(() -> client.updateBucket(bucket, BucketUpdate.of().complete(true)))
+        .hasMessageContaining("--complete --store URL");
+    assertThat(isMarked(bucket)).isFalse();
   }
 
   private Cli.Run mark(Design design, String... buckets) throws IOException {

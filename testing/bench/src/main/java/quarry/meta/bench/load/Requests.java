@@ -43,7 +43,9 @@ final class Requests {
 
   static Request markComplete(String bucket) {
     return write(
-        bucket, Write.newBuilder().setUpdateBucket(UpdateBucket.newBuilder().setComplete(true)));
+        bucket,
+        Write.newBuilder()
+            .setUpdateBucket(UpdateBucket.newBuilder().setComplete(true).setProved(true)));
   }
 
   static Request createBucket(String bucket) {

@@ -54,7 +54,8 @@ final class Backups implements Chore {
     markedBucket = desk.buckets().getFirst() + "-marked";
     Session patient = session.withTimeout(READ_TIMEOUT);
     patient.createBucket(markedBucket);
-    bucketsIndex = patient.updateBucket(markedBucket, BucketUpdate.of().complete(true)).index();
+    bucketsIndex =
+        patient.updateBucket(markedBucket, BucketUpdate.of().complete(true).proved()).index();
     backups = new Interrupter(desk.random());
     restores = new Interrupter(desk.random());
   }

@@ -136,7 +136,7 @@ final class BucketRaces implements Actor {
       case REMOVE -> new Indexed<>(session.delete(bucket, KEY).index(), false);
       case LIST -> list(session, node, bucket);
       case MARK, UNMARK -> {
-        BucketUpdate update = BucketUpdate.of().complete(action == Action.MARK);
+        BucketUpdate update = BucketUpdate.of().complete(action == Action.MARK).proved();
         yield new Indexed<>(session.updateBucket(bucket, update).index(), false);
       }
       case READ_IF_MARKED ->

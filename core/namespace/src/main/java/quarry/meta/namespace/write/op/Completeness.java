@@ -10,14 +10,16 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
 import quarry.meta.namespace.write.WriteRefusal;
+import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.UpdateBucket;
 
 /**
  * Sets and clears one bucket's {@link CompleteMark}.
  *
- * <p>The invariant: a write that sets or proves the mark, or stores a policy or an ACL, never
- * leaves the bucket with both. Listeners apply neither, so they must not answer for such a bucket.
+ * <p>Two invariants hold. From level 4, every new mark is proved, or made with its bucket. A write
+ * that sets or proves the mark, or stores a policy or an ACL, never leaves the bucket with both.
+ * Listeners apply neither, so they must not answer for such a bucket.
  */
 final class Completeness {
   /** The settings in which a store records who may read the bucket. */
@@ -53,9 +55,16 @@ final class Completeness {
     } else if (update.getComplete() || update.getProved()) {
       requireNoAccessRule(txn);
       byte[] old = txn.get(mark);
-      if (update.getComplete() || old != null) {
-        txn.put(
-            mark, CompleteMark.value(isNew || update.getProved() || CompleteMark.isProved(old)));
+      // Below that level, the store that makes a bucket may be one with an index of its own.
+      boolean needsProof = Feature.PROVED_MARKS.isOnAt(txn.formatLevel());
+      boolean isProved = (isNew && needsProof) || update.getProved() || CompleteMark.isProved(old);
+      if (old == null && !isProved && needsProof) {
+        throw new WriteRefusal(
+            ErrorCode.PRECONDITION_FAILED,
+            "a bucket that exists is marked complete only with a proof that its store answers from"
+                + " the records; run 'quarry-meta update-bucket BUCKET --complete --store URL'");
+      } else if (update.getComplete() || old != null) {
+        txn.put(mark, CompleteMark.value(isProved));
       }
     } else if (accessRuleIn(update.getSettingsMap()).isPresent()) {
       txn.delete(mark);
