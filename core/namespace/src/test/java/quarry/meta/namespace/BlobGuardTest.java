@@ -238,6 +238,46 @@ class BlobGuardTest {
     ok(put("c", "other").setBucket(PLAIN));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noPutGivesAFreedLocationToAPlainBucket(boolean isBucketRemoved) {
+    long upload = begin(Requests.write().setBucket(PLAIN), "a");
+    ok(asNew(put("a", "L")));
+    ok(delete("a").setObjectModel(true));
+    if (isBucketRemoved) {
+      ok(Requests.deleteBucket());
+    }
+
+    // No count is left for a new leader's search to find.
+    for (Runnable step :
+        List.<Runnable>of(() -> {}, node::flushAndRestart, node::drain, () -> passMinutes(14))) {
+      step.run();
+      for (Write.Builder write :
+          List.of(
+              put("c", "L"),
+              asNew(put("c", "L")),
+              inParts("c", "L"),
+              part(upload, "L"),
+              batch(put("d", "other"), put("c", "L")))) {
+        assertThat(node.write(write.setBucket(PLAIN)).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+      }
+    }
+    ok(put("c", "other").setBucket(PLAIN));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/copier-names-a-freed-blob.md",
+      withExceptions = AssertionError.class)
+  void aPlainBucketRefusesAFreedLocationForEverToo() {
+    ok(asNew(put("a", "L")));
+    ok(delete("a").setObjectModel(true));
+    passMinutes(45);
+
+    assertThat(node.write(put("b", "L").setBucket(PLAIN)).getCause())
+        .isEqualTo(Cause.UNHELD_LOCATION);
+  }
+
   @Test
   void theFirstCountOfAClusterIsSeenByItsOwnBatchAndWhileItIsPending() {
     node.flushAndRestart();

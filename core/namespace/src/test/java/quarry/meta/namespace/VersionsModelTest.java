@@ -382,7 +382,7 @@ class VersionsModelTest {
           ObjectRecord last = page.getVersionsList().getLast();
           list.clearContinuationToken()
               .setStartAfter(last.getKey())
-              .setAfterVersionId(last.getVersionId());
+              .setAfterVersionId(VersionIds.rank(last));
         }
       } while (!left.isEmpty());
     }

@@ -19,12 +19,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.Records;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Validation;
+import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
@@ -136,6 +139,42 @@ class VersionsTest {
     ok(Requests.deleteBucket());
     ok(Requests.createBucket());
     assertThat(ok(put("k", "plain")).hasVersionId()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPlaceAtANullVersionOutlastsItButItsBareIdDoesNot(boolean isReplaced) {
+    ok(put("k", "second"));
+    ok(put("l", "next"));
+    ListVersions.Builder list = ListVersions.newBuilder().setBucket(BUCKET);
+    long rank = node.listVersions(list).getVersions(1).getNullRank();
+    list.setStartAfter(utf8("k")).setAfterVersionId(VersionIds.NULL);
+    Request afterBareId = Request.newBuilder().setListVersions(list).build();
+    VersionPage rest = body(node.read(afterBareId), VersionPage.parser());
+    assertThat(rest.getVersionsList()).extracting(ObjectRecord::getEtag).containsExactly("next");
+
+    ok(versioning(VERSIONING_SUSPENDED));
+    ok(isReplaced ? put("k", "on top") : deleteVersion("k", VersionIds.NULL));
+
+    assertThat(node.listVersions(list.setAfterVersionId(rank))).isEqualTo(rest);
+    assertThat(node.read(afterBareId).getMessage()).contains("the id null marks no place");
+  }
+
+  @Test
+  void aBatchNamesNoIdIfItsNewVersionsHaveTwo() {
+    Write.Builder suspended = Requests.createBucket().setBucket("suspended");
+    suspended
+        .getCreateBucketBuilder()
+        .getInitialBuilder()
+        .setVersioning(VERSIONING_SUSPENDED);
+    ok(suspended);
+    Write.Builder batch = Requests.write();
+    batch.getBatchBuilder().addOpsBuilder().setPut(put("a", "e").getPut());
+    assertThat(ok(batch).hasVersionId()).isTrue();
+
+    batch.getBatchBuilder().addOpsBuilder().setBucket("suspended").setPut(put("a", "e").getPut());
+
+    assertThat(ok(batch).hasVersionId()).isFalse();
   }
 
   @Test

@@ -128,6 +128,22 @@ class S3VersionsTest extends ExampleStoreFixture {
   }
 
   @Test
+  void aListingGoesOnAfterANullVersionThatIsDeletedBetweenPages() {
+    put("k", "before versioning");
+    setStatus(s3, BucketVersioningStatus.ENABLED);
+    put("k", "current");
+    put("l", "next");
+    List<String> listed = new ArrayList<>();
+
+    for (var page : s3.listObjectVersionsPaginator(r -> r.bucket(bucket).maxKeys(2))) {
+      page.versions().forEach(version -> listed.add(version.key()));
+      s3.deleteObject(r -> r.bucket(bucket).key("k").versionId(NULL));
+    }
+
+    assertThat(listed).containsExactly("k", "k", "l");
+  }
+
+  @Test
   void badInputChangesNothing() {
     assertRefused(
         400,

@@ -35,9 +35,11 @@ import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Hello;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
 import quarry.meta.protocol.wire.Versioning;
+import quarry.meta.protocol.wire.WriteSource;
 
 /** Versions through JSON, the Java client and Ledgerview, on a cluster of its own. */
 @Tag("slow")
@@ -150,7 +152,12 @@ class VersionInterfacesTest {
     assertThat(client.versions().stat(bucket, "k", copy).value()).isEmpty();
     json.ok("delete", "'key':'k','versionId':'" + first + "'");
 
-    JsonNode changes = json.ok("changes", "'objectModel':true,'cursor':'" + start.token() + "'");
+    String read = "'objectModel':true,'cursor':'" + start.token() + "'";
+    JsonNode withoutKinds = json.ok("changes", read);
+    assertThat(withoutKinds.findValuesAsText("kind")).containsExactly("put");
+    assertThat(json.outcome("changes", "'objectModel':true,'cursor':" + withoutKinds.get("cursor")))
+        .isEqualTo("400 UnknownChangeKind");
+    JsonNode changes = json.ok("changes", read + ",'knownKinds':['put','delete','old-version']");
     assertThat(changes.findParents("frees"))
         .singleElement()
         .satisfies(
@@ -176,6 +183,27 @@ class VersionInterfacesTest {
         NativeSocket current = new NativeSocket(SocketFactory.getDefault(), address)) {
       assertThat(old.ask(scan).getMessage()).contains("keeps old versions");
       assertThat(current.ask(scan).getError()).isEqualTo(ErrorCode.OK);
+    }
+  }
+
+  @Test
+  void theImportOfReleaseFiveIsRefusedButNotItsOtherWrites() throws IOException {
+    String address = cluster.describe().voters().getFirst().address();
+    Hello.Builder hello = Hello.newBuilder().setNewestLevel(FormatLevel.THIRD).setRelease("0.5.0");
+    Request.Builder put = Request.newBuilder().setWriteSource(WriteSource.FROM_IMPORT);
+    put.getWriteBuilder()
+        .setBucket(bucket)
+        .getPutBuilder()
+        .getRecordBuilder()
+        .setKey(ByteString.copyFromUtf8("k"));
+
+    try (NativeSocket old = new NativeSocket(SocketFactory.getDefault(), address, hello);
+        NativeSocket current = new NativeSocket(SocketFactory.getDefault(), address)) {
+      assertThat(old.ask(put).getMessage()).contains("the import of release 0.5.0");
+      assertThat(client.stat(bucket, "k").exists()).isFalse();
+      Reply ofCurrentImport = current.ask(put);
+      assertThat(old.ask(put.clearWriteSource()).getError()).isEqualTo(ofCurrentImport.getError());
+      assertThat(ofCurrentImport.getError()).isEqualTo(ErrorCode.OK);
     }
   }
 

@@ -161,11 +161,40 @@ public final class Records {
 
   /** Returns the whole record, without a key. */
   public static ObjectRecord decode(byte[] stored) {
+    return parse(toWire(stored));
+  }
+
+  /** Leaves out the body and the user metadata, which parsed can take 50 times its bytes. */
+  public static ObjectRecord decodeWithoutMetadata(byte[] stored) {
+    ByteWriter out = new ByteWriter(0);
+    writeFields(stored, stored.length, false, out);
+    if (hasFlaggedFields(stored)) {
+      ByteReader in = skipHead(new ByteReader(stored));
+      for (int bytes = in.count(), end = in.position() + bytes; in.position() < end; ) {
+        int start = in.position();
+        int tag = (int) in.varint();
+        long value = in.varint();
+        if (WireFormat.getTagWireType(tag) == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
+          in.skip((int) value);
+        }
+        if (WireFormat.getTagFieldNumber(tag) != ObjectRecord.USER_METADATA_FIELD_NUMBER) {
+          out.raw(stored, start, in.position() - start);
+        }
+      }
+    }
+    return parse(out.finish());
+  }
+
+  private static ObjectRecord parse(ByteString wire) {
     try {
-      return ObjectRecord.parseFrom(toWire(stored));
+      return ObjectRecord.parseFrom(wire);
     } catch (InvalidProtocolBufferException e) {
       throw new MalformedException("a stored record is invalid: " + e.getMessage());
     }
+  }
+
+  public static long uploadId(byte[] stored) {
+    return flaggedNumber(stored, stored.length, ObjectRecord.UPLOAD_ID_FIELD_NUMBER);
   }
 
   public static long version(byte[] stored) {

@@ -10,7 +10,9 @@ import quarry.meta.namespace.codec.VersionRows;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.VersionIds;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ListVersions;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -25,6 +27,13 @@ import quarry.meta.protocol.wire.VersionPage;
 final class VersionsRead implements Read {
   /** Starts a token's content. No key has this byte, so no other listing's token passes for one. */
   private static final int TOKEN_TAG = 0xFF;
+
+  private static final Reply LOST_PLACE =
+      Replies.error(
+          ErrorCode.INVALID_ARGUMENT,
+          "the id null marks no place among this key's versions, since a null version can be"
+              + " removed or replaced between pages; go on from the page's continuation token, or"
+              + " from its NextVersionIdMarker");
 
   /**
    * The last entry before a page. A common prefix, or a key with all its versions, has the rank 0.
@@ -52,7 +61,10 @@ final class VersionsRead implements Read {
   @Override
   public Reply attempt(ReadContext context) {
     StoreView rows = context.view().rows();
-    Position start = asked.getContinuationToken().isEmpty() ? namedStart(rows) : startInToken();
+    Position start =
+        asked.getContinuationToken().isEmpty()
+            ? new Position(asked.getStartAfter(), asked.getAfterVersionId())
+            : startInToken();
     if (start == null) {
       return ObjectLister.BAD_TOKEN;
     }
@@ -65,6 +77,12 @@ final class VersionsRead implements Read {
                 .build(),
             start.name);
     byte[] key = Keys.object(bucket, start.name);
+    if (startsAfterBareNull() && range.listsByName(key)) {
+      start = afterNullVersion(rows);
+      if (start == null) {
+        return LOST_PLACE;
+      }
+    }
     boolean isWithinKey = start.rank > 0 && range.listsByName(key);
     if (Limits.pageVersions(asked) > 0 && (isWithinKey || !range.isEmpty())) {
       if (isWithinKey && hasVersionFrom(start, rows)) {
@@ -131,23 +149,39 @@ final class VersionsRead implements Read {
     if (current != null) {
       return Records.rank(current, current.length) >= start.rank;
     }
-    try (StoreCursor newer =
+    return hasOldVersionBetween(start.name, Long.MAX_VALUE, start.rank - 1, rows);
+  }
+
+  private boolean hasOldVersionBetween(ByteString key, long highest, long above, StoreView rows) {
+    try (StoreCursor old =
         rows.cursor(
-            VersionRows.key(bucket, start.name, Long.MAX_VALUE).bytes(),
-            VersionRows.key(bucket, start.name, start.rank - 1).bytes())) {
-      return newer.next();
+            VersionRows.key(bucket, key, highest).bytes(),
+            VersionRows.key(bucket, key, above).bytes())) {
+      return old.next();
     }
   }
 
-  private Position namedStart(StoreView rows) {
+  private boolean startsAfterBareNull() {
+    return asked.getContinuationToken().isEmpty()
+        && asked.hasAfterVersionId()
+        && asked.getAfterVersionId() == VersionIds.NULL;
+  }
+
+  /**
+   * The id null has no rank, and the version that the caller saw may have lain below today's, or
+   * anywhere if there is none. Returns null unless that makes no difference, or a pin rules it out.
+   */
+  private @Nullable Position afterNullVersion(StoreView rows) {
     ByteString key = asked.getStartAfter();
-    if (!asked.hasAfterVersionId() || asked.getAfterVersionId() != VersionIds.NULL) {
-      return new Position(key, asked.getAfterVersionId());
-    }
     VersionRows.Found found =
         VersionRows.find(bucket, key, VersionIds.NULL, row -> rows.get(row.bytes()));
-    return new Position(
-        key, found == null ? Long.MAX_VALUE : Records.rank(found.record(), found.record().length));
+    if (found == null) {
+      return hasVersionFrom(new Position(key, 1), rows) ? null : new Position(key, 0);
+    }
+    long rank = Records.rank(found.record(), found.record().length);
+    return asked.getPinId() == 0 && hasOldVersionBetween(key, rank - 1, 0, rows)
+        ? null
+        : new Position(key, rank);
   }
 
   private void addToken() {

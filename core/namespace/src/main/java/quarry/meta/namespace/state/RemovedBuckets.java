@@ -72,6 +72,10 @@ public final class RemovedBuckets {
     return mayInclude(SHARED, settings, bucket);
   }
 
+  public static boolean anyShared(Settings settings) {
+    return !settings.under(SHARED).isEmpty();
+  }
+
   public static Settings withShared(Settings settings, ByteString bucket) {
     return with(SHARED, settings, bucket);
   }

@@ -148,7 +148,7 @@ final class BlobCounts {
         BucketAccount account = accounts.of(key);
         if (account.isMarked || newlyMarked.contains(account.name)) {
           shared.set(i);
-          tally(i, value -> Records.decode(value).getUploadId(), partSets);
+          tally(i, Records::uploadId, partSets);
         }
         if (account.countsBlobs) {
           tally(i, codec::location, locations);

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.RowKey;
+import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.state.StoredAnswers;
 import quarry.meta.protocol.IdempotencyKeys;
 import quarry.meta.protocol.wire.ObjectRecord;
@@ -35,7 +36,11 @@ record RecentFact(UUID id) {
 
   /** Returns the rows that {@link #recall} reads. */
   List<RowKey> rows(Transaction txn) {
-    return StoredAnswers.keys(txn.settings(), id);
+    return rows(txn.settings());
+  }
+
+  List<RowKey> rows(Settings settings) {
+    return StoredAnswers.keys(settings, id);
   }
 
   void remember(Transaction txn, byte[] detail) {

@@ -47,14 +47,9 @@ final class SplitMoves {
 
   private void add(Effect change) {
     byte[] before = change.before();
-    if (before != null && Records.hasFlaggedFields(before) && Records.location(before).isEmpty()) {
-      ObjectRecord old = Records.decode(before);
-      if (old.getUploadId() != 0) {
-        // Parsed metadata is too large to keep for a whole batch.
-        dropped.put(
-            old.toBuilder().clearUserMetadata().build(),
-            RecentFact.putWithoutData(request.getCaller(), old));
-      }
+    if (before != null && Records.uploadId(before) != 0 && Records.location(before).isEmpty()) {
+      ObjectRecord old = Records.decodeWithoutMetadata(before);
+      dropped.put(old, RecentFact.putWithoutData(request.getCaller(), old));
     }
     byte[] after = change.after();
     if (after != null && request.getCallerAge() != CallerAge.CURRENT_CALLER && lacksData(after)) {
@@ -92,6 +87,6 @@ final class SplitMoves {
     return Records.size(record) > 0
         && !Records.hasBody(record)
         && Records.location(record).isEmpty()
-        && Records.decode(record).getUploadId() == 0;
+        && Records.uploadId(record) == 0;
   }
 }

@@ -4,20 +4,26 @@ import com.google.protobuf.ByteString;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import quarry.meta.namespace.codec.BlobRows;
 import quarry.meta.namespace.codec.Effect;
+import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.namespace.state.AnswerClock;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
+import quarry.meta.namespace.state.RemovedBuckets;
+import quarry.meta.namespace.state.Settings;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.protocol.Writes;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 
 /**
- * The invariant: no write gives a counted location to a bucket without {@code countBlobs}, unless
- * {@link WithheldBlobs} will search for such holders before that blob is announced. A cluster that
- * counts no blob reads nothing for this. For the pipeline's thread. See
- * journal/bugs/plain-bucket-holds-a-counted-blob.md.
+ * The invariant: no write gives a bucket without {@code countBlobs} a location that is known to be
+ * freed, or a counted one unless {@link WithheldBlobs} will search for such holders before that
+ * blob is announced. A cluster that shares no blob reads nothing for this. For the pipeline's
+ * thread. See journal/bugs/plain-bucket-holds-a-counted-blob.md.
  */
 final class UncountedHolders {
   private final AppliedState state;
@@ -27,6 +33,12 @@ final class UncountedHolders {
   /** Whether earlier leaders left counts. True until a search of the store has found none. */
   private boolean mayHaveOldCounts;
 
+  /**
+   * The generation in which the last of their announcements is forgotten. 0 once the search has
+   * found that no bucket ever shared blobs.
+   */
+  private long oldFreesEnd;
+
   private boolean hasNewCounts;
   private boolean hasSearched;
 
@@ -35,14 +47,16 @@ final class UncountedHolders {
     this.host = host;
     this.accounts = accounts;
     this.mayHaveOldCounts = state.views().position().totals().digest() != 0;
+    AnswerClock clock = AnswerClock.of(state.settings());
+    this.oldFreesEnd = clock.hasAnswers() ? clock.emptyFrom() : 0;
   }
 
-  /** Has a write of one location read its count with its other rows, not in a second round. */
+  /** Has a write of one location read its rows with the write's others, not in a second round. */
   void declare(PendingWrite attempt) {
-    if ((hasNewCounts || (mayHaveOldCounts && hasSearched)) && attempt.isSingle()) {
+    if ((hasNewCounts || (hasSearched && mayHaveOldRows())) && attempt.isSingle()) {
       List<Writes.NamedLocation> named = Writes.locations(attempt.request.getWrite());
       if (named.size() == 1) {
-        attempt.reads.unlocked(BlobRows.countKey(named.getFirst().location()));
+        rowsOf(named.getFirst().location(), state.settings()).forEach(attempt.reads::unlocked);
       }
     }
   }
@@ -52,7 +66,7 @@ final class UncountedHolders {
     if (mayShareBlobs && !hasNewCounts) {
       hasNewCounts = changes.stream().anyMatch(each -> each.key().kind() == RowKind.BLOB_COUNT);
     }
-    if (!mayHaveOldCounts && !hasNewCounts) {
+    if (!hasNewCounts && !mayHaveOldRows()) {
       return;
     }
     Set<ByteString> gained = gainedLocations(changes);
@@ -60,18 +74,36 @@ final class UncountedHolders {
       return;
     } else if (!hasSearched) {
       hasSearched = true;
-      host.runScan(this::searchForCounts);
+      host.runScan(this::searchStore);
     }
-    txn.load(gained.stream().map(BlobRows::countKey).toList());
+    txn.load(gained.stream().flatMap(each -> rowsOf(each, txn.settings())).toList());
     for (ByteString location : gained) {
       byte[] count = txn.get(BlobRows.countKey(location));
-      if (count != null && !BlobRows.needsProof(count)) {
+      if (count == null && RecentFact.freed(location).recall(txn) != null) {
+        throw new WriteRefusal(
+            ErrorCode.INVALID_ARGUMENT,
+            Cause.UNHELD_LOCATION,
+            "the write names a location that has been announced as free; store the data under a"
+                + " new location");
+      } else if (count != null && !BlobRows.needsProof(count)) {
         throw new WriteRefusal(
             ErrorCode.INVALID_ARGUMENT,
             "the write gives a counted location to a bucket that has no countBlobs, so the blob"
                 + " would be freed while that bucket holds it; copy the data instead");
       }
     }
+  }
+
+  private boolean mayHaveOldRows() {
+    if (!mayHaveOldCounts && oldFreesEnd != 0 && AnswerClock.of(state.settings()).generation() >= oldFreesEnd) {
+      oldFreesEnd = 0;
+    }
+    return mayHaveOldCounts || oldFreesEnd != 0;
+  }
+
+  private static Stream<RowKey> rowsOf(ByteString location, Settings settings) {
+    return Stream.concat(
+        Stream.of(BlobRows.countKey(location)), RecentFact.freed(location).rows(settings).stream());
   }
 
   /** Leaves out what a rename or a patch keeps. */
@@ -84,17 +116,24 @@ final class UncountedHolders {
   }
 
   /** On a reading thread. If it fails, this leader goes on looking up every location. */
-  private void searchForCounts() {
+  private void searchStore() {
     try (NamespaceView view = state.views().acquire()) {
-      if (view == null) {
+      if (view == null || hasRow(RowKind.BLOB_COUNT, view)) {
         return;
       }
-      try (StoreCursor counts =
-          view.rows().cursor(RowKind.BLOB_COUNT.first(), RowKind.BLOB_COUNT.end())) {
-        if (!counts.next()) {
-          host.runOnPipeline(() -> mayHaveOldCounts = false);
-        }
-      }
+      boolean hasShared =
+          hasRow(RowKind.OBJECT_MODEL_MARK, view) || RemovedBuckets.anyShared(view.settings());
+      host.runOnPipeline(
+          () -> {
+            mayHaveOldCounts = false;
+            oldFreesEnd = hasShared ? oldFreesEnd : 0;
+          });
+    }
+  }
+
+  private static boolean hasRow(RowKind kind, NamespaceView view) {
+    try (StoreCursor rows = view.rows().cursor(kind.first(), kind.end())) {
+      return rows.next();
     }
   }
 }

@@ -2,7 +2,6 @@ package quarry.meta.gateway.json;
 
 import com.google.protobuf.ByteString;
 import quarry.meta.gateway.http.Refusal;
-import quarry.meta.protocol.ChangeKinds;
 import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.ListBuckets;
@@ -140,8 +139,6 @@ final class ReadRequests {
     }
     if (in.has("knownKinds")) {
       changes.addAllKnownKinds(KindNames.parse(in.texts("knownKinds")));
-    } else if (changes.getObjectModel()) {
-      changes.addAllKnownKinds(ChangeKinds.OF_FOURTH_LEVEL);
     }
     if (in.has("sinceMs")) {
       if (in.has("cursor") || in.has("afterIndex")) {

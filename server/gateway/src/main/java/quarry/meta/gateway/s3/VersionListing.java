@@ -103,7 +103,10 @@ final class VersionListing {
     call.respond(xml.finish(entries).add(BucketReads.REGION_HEADER, BucketReads.REGION));
   }
 
-  /** A common prefix has no version, but some clients send back whatever they got. */
+  /**
+   * A null version is marked by its rank, which outlasts it and is no version's id. A common prefix
+   * has neither, but some clients send back whatever they got.
+   */
   private void writeNextMarkers(Xml xml, List<ObjectRecord> versions, List<ByteString> prefixes) {
     boolean endsWithPrefix =
         versions.isEmpty()
@@ -113,9 +116,10 @@ final class VersionListing {
                     > 0);
     xml.element(
         "NextKeyMarker", shown(endsWithPrefix ? prefixes.getLast() : versions.getLast().getKey()));
+    ObjectRecord last = endsWithPrefix ? ObjectRecord.getDefaultInstance() : versions.getLast();
+    long id = last.getVersionId();
     xml.element(
-        "NextVersionIdMarker",
-        VersionIds.format(endsWithPrefix ? VersionIds.NULL : versions.getLast().getVersionId()));
+        "NextVersionIdMarker", VersionIds.format(id == VersionIds.NULL ? last.getNullRank() : id));
   }
 
   private ByteString utf8(RequestField parameter) {

@@ -138,7 +138,7 @@ public final class NativePort {
 
   private RequestHandler handlerFor(Channel channel, Hello hello) {
     if (!access.isNode(channel) || hello.getNewestLevel() >= FormatLevel.NEWEST) {
-      RequestHandler marked = OldPrograms.marking(hello, requests);
+      RequestHandler marked = oldPrograms.marking(hello, hostOf(channel), requests);
       return access.restrict(
           channel,
           Release.isSupported(hello) ? marked : oldPrograms.limit(hello, hostOf(channel), marked));

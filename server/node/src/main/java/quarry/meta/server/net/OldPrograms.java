@@ -5,9 +5,11 @@ import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Release;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.call.Call;
 import quarry.meta.requests.OutdatedCallers;
 
 /**
@@ -18,6 +20,10 @@ import quarry.meta.requests.OutdatedCallers;
  * @param requiredLevel rises before the cluster's level does
  */
 record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
+  private static final String OLD_IMPORT =
+      "is the import of release 0.5.0, which can undo deletes and name freed blobs, and is refused"
+          + " at format level 4; run this release's import";
+
   /**
    * Guards the requests of a connection whose Hello fails {@link Release#isSupported}.
    *
@@ -33,26 +39,27 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
                 Release.OLDEST_SUPPORTED);
     return call -> {
       Request request = call.request();
-      if (call.operation().isChange() || request.hasScan() || request.hasReadChanges()) {
-        String name = request.getCaller().isEmpty() ? "A program" : request.getCaller();
-        seen.note(name + " at " + host, reason);
-        if (!readsThirdLevel || requiredLevel.getAsInt() >= FormatLevel.FOURTH) {
-          // The oldest clients do not know the code UPGRADE_REQUIRED.
-          call.finish(Replies.error(ErrorCode.INVALID_ARGUMENT, "this program " + reason));
-          return;
-        }
+      if ((call.operation().isChange() || request.hasScan() || request.hasReadChanges())
+          && refuses(call, host, reason, readsThirdLevel)) {
+        return;
       }
       requests.handle(call);
     };
   }
 
-  /** Notes in each request that could show old versions whether its program predates them. */
-  static RequestHandler marking(Hello hello, RequestHandler requests) {
+  /**
+   * Guards the requests of a program that predates level 4. It notes that in each one that could
+   * show old versions, and refuses the program's import from that level on.
+   */
+  RequestHandler marking(Hello hello, String host, RequestHandler requests) {
     if (hello.getNewestLevel() >= FormatLevel.FOURTH) {
       return requests;
     }
     return call -> {
       Request request = call.request();
+      if (Writes.isOfImport(request) && refuses(call, host, OLD_IMPORT, true)) {
+        return;
+      }
       if (request.getWrite().getReturnPrevious()
           || request.hasScan()
           || request.getListObjects().getPinId() != 0) {
@@ -60,5 +67,17 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
       }
       requests.handle(call);
     };
+  }
+
+  /** Notes the caller for {@code upgrade}, and returns whether it has ended the call. */
+  private boolean refuses(Call call, String host, String reason, boolean isServedAtThirdLevel) {
+    String caller = call.request().getCaller();
+    seen.note((caller.isEmpty() ? "A program" : caller) + " at " + host, reason);
+    if (isServedAtThirdLevel && requiredLevel.getAsInt() < FormatLevel.FOURTH) {
+      return false;
+    }
+    // The oldest clients do not know the code UPGRADE_REQUIRED.
+    call.finish(Replies.error(ErrorCode.INVALID_ARGUMENT, "this program " + reason));
+    return true;
   }
 }

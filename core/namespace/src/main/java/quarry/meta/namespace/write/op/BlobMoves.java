@@ -31,7 +31,7 @@ import quarry.meta.protocol.wire.Part;
  * be freed although the new record needs it, or if an old program would lose the attributes.
  */
 final class BlobMoves {
-  /** The record that one operation deletes or replaces. */
+  /** The record that one operation deletes or replaces, without its metadata and body. */
   private record Dropped(int position, ByteString bucket, ObjectRecord record) {
     WriteRefusal refusal(String reason) {
       return new WriteRefusal(ErrorCode.INVALID_ARGUMENT, "ops[" + position + "]: " + reason);
@@ -78,7 +78,7 @@ final class BlobMoves {
               ? null
               : new ObjectRow(bucketOf(op), Writes.target(op)).get(txn, Writes.removedVersion(op));
       if (old != null && (buckets.size() > 1 || Records.hasFlaggedFields(old))) {
-        dropped.add(new Dropped(i, bucketOf(op), Records.decode(old)));
+        dropped.add(new Dropped(i, bucketOf(op), Records.decodeWithoutMetadata(old)));
       }
     }
     if (!dropped.isEmpty()) {

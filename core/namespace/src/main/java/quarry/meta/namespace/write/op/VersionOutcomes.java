@@ -41,8 +41,10 @@ final class VersionOutcomes {
             .setVersion(version)
             .setModifiedMs(outcome.modifiedMs())
             .setDeleteMarker((flags & MARKER) != 0);
-    if (flags != MARKER) {
-      result.setVersionId((flags & NUMBERED) != 0 ? version : VersionIds.NULL);
+    long ids = flags & ~MARKER;
+    // A batch across an enabled and a suspended bucket has both, and so no one id.
+    if (ids == NUMBERED || ids == NULL) {
+      result.setVersionId(ids == NUMBERED ? version : VersionIds.NULL);
     }
     return Reply.newBuilder().setBody(result.build().toByteString());
   }
