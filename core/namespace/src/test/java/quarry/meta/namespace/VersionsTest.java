@@ -10,6 +10,7 @@ import static quarry.meta.namespace.Requests.versioning;
 import static quarry.meta.protocol.wire.Versioning.VERSIONING_ENABLED;
 import static quarry.meta.protocol.wire.Versioning.VERSIONING_SUSPENDED;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -49,6 +50,7 @@ import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Scan;
+import quarry.meta.protocol.wire.ScanPage;
 import quarry.meta.protocol.wire.SdkAttempt;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.VersionPage;
@@ -161,12 +163,41 @@ class VersionsTest {
   }
 
   @Test
+  void onlyAVersionedBucketsMissSaysThatAMarkerMayHideTheKey() {
+    ok(Requests.createBucket().setBucket("plain"));
+    Request.Builder inPlainBucket = Requests.stat("k").toBuilder();
+    inPlainBucket.getStatBuilder().setBucket("plain");
+    ok(delete("k"));
+
+    for (Runnable step : List.<Runnable>of(() -> {}, node::flushAndRestart)) {
+      step.run();
+      assertThat(node.read(Requests.stat("k")).getMayBeHidden()).isTrue();
+      assertThat(node.read(inPlainBucket.build()).getMayBeHidden()).isFalse();
+    }
+  }
+
+  @Test
+  void aScanHasOneSumForAKeysVersionsHoweverLargeTheyAre() {
+    Write.Builder largest = put("large", "e");
+    largest.getPutBuilder().getRecordBuilder().setSize(Long.MAX_VALUE);
+    IntStream.rangeClosed(0, 100).forEach(_ -> ok(largest));
+
+    Request scan = Request.newBuilder().setScan(Scan.newBuilder().setUsageOnly(true)).build();
+
+    assertThat(body(node.read(scan), ScanPage.parser()).getOldVersionsList())
+        .singleElement()
+        .extracting(
+            sum ->
+                BigInteger.valueOf(sum.getLargeUnits())
+                    .shiftLeft(62)
+                    .add(BigInteger.valueOf(sum.getBytes())))
+        .isEqualTo(BigInteger.valueOf(Long.MAX_VALUE).multiply(BigInteger.valueOf(100)));
+  }
+
+  @Test
   void aBatchNamesNoIdIfItsNewVersionsHaveTwo() {
     Write.Builder suspended = Requests.createBucket().setBucket("suspended");
-    suspended
-        .getCreateBucketBuilder()
-        .getInitialBuilder()
-        .setVersioning(VERSIONING_SUSPENDED);
+    suspended.getCreateBucketBuilder().getInitialBuilder().setVersioning(VERSIONING_SUSPENDED);
     ok(suspended);
     Write.Builder batch = Requests.write();
     batch.getBatchBuilder().addOpsBuilder().setPut(put("a", "e").getPut());

@@ -6,6 +6,8 @@ import static quarry.meta.namespace.Requests.request;
 import static quarry.meta.namespace.Requests.utf8;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -163,6 +165,31 @@ class WriteWeightTest {
     assertThat(Requests.body(reply, WriteResult.parser()).getPrevious(999).getRecord())
         .isEqualTo(stored.toBuilder().clearBody().setBodyOmitted(true).build());
     assertThat(node.namespace.totals().objects()).isZero();
+  }
+
+  @Test
+  void aBatchOfDeletesParsesNoMetadata() {
+    TestNode node = TestNode.with().callingAsStore();
+    Write.Builder puts = batch(0, 1000, i -> small("a", i));
+    for (BatchOp.Builder op : puts.getBatchBuilder().getOpsBuilderList()) {
+      IntStream.range(0, 600)
+          .forEach(
+              name ->
+                  op.getPutBuilder()
+                      .getRecordBuilder()
+                      .addUserMetadataBuilder()
+                      .setName(Integer.toString(name)));
+    }
+    assertOk(node.write(puts));
+    Write.Builder deletes = batch(0, 1000, i -> delete("a", i));
+    // It is refused once it has looked at every record, so nothing is logged or applied.
+    deletes.getBatchBuilder().getOpsBuilder(0).getDeleteBuilder().setIfVersion(1);
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = thread.getCurrentThreadAllocatedBytes();
+
+    assertThat(node.write(deletes).getError()).isEqualTo(ErrorCode.PRECONDITION_FAILED);
+
+    assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(32L << 20);
   }
 
   @Test

@@ -25,6 +25,9 @@ import quarry.meta.protocol.wire.ScanPage;
 public final class RowChanges {
   private static final int USUAL_KEY_BYTES = 128;
 
+  /** See {@link OldVersionSum#getLargeUnits}. */
+  private static final long LARGE_UNIT_BYTES = 1L << 62;
+
   private final View view;
   private final Table table;
 
@@ -56,6 +59,9 @@ public final class RowChanges {
     }
     for (OldVersionSum sum : page.getOldVersionsList()) {
       addOldVersions(sum.getBucket(), sum.getStorageClass(), sum.getVersions(), sum.getBytes(), 1);
+      for (long unit = 0; unit < sum.getLargeUnits(); unit++) {
+        addOldVersions(sum.getBucket(), sum.getStorageClass(), 0, LARGE_UNIT_BYTES, 1);
+      }
     }
     return count;
   }
@@ -113,7 +119,7 @@ public final class RowChanges {
 
   private void addOldVersions(
       String bucket, String storageClass, long versions, long bytes, int sign) {
-    if (table.countsUploads() && versions > 0) {
+    if (table.countsUploads() && (versions > 0 || bytes > 0)) {
       view.map(
           StoredObject.usage(bucket, ByteString.EMPTY, bytes, storageClass),
           cells -> totals.add(cells, sign, versions));

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import java.math.BigInteger;
 import java.util.Collections;
 import org.junit.jupiter.api.Test;
+import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.PrefixUsage;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Change;
@@ -14,6 +16,7 @@ import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.LogCursor;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.ScanPage;
 
 /** What large records and long keys make the mirror hold. */
 class HeavyInputTest {
@@ -56,6 +59,23 @@ class HeavyInputTest {
 
     assertThat(changes.drain().size() * 1024L).isBetween(16L << 20, 40L << 20);
     assertThat(changes.size()).isZero();
+  }
+
+  @Test
+  void oldVersionsThatOutgrowALongAreBilledExactly() {
+    ScanPage.Builder page = ScanPage.newBuilder();
+    page.addOldVersionsBuilder()
+        .setBucket("logs")
+        .setStorageClass("STANDARD")
+        .setVersions(5)
+        .setBytes(7)
+        .setLargeUnits(8);
+    RowChanges changes = new RowChanges(new BucketUsage());
+
+    changes.add(page.build());
+
+    assertThat(changes.drain().getFirst().values())
+        .containsExactly(5L, BigInteger.TWO.pow(65).add(BigInteger.valueOf(7)));
   }
 
   private static ChangePage pageOf(ObjectRecord record) {

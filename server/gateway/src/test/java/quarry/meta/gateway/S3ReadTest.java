@@ -20,6 +20,9 @@ import quarry.meta.protocol.wire.BucketPage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectPage;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.VersionPage;
 import software.amazon.awssdk.services.s3.model.Bucket;
 import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.HeadObjectRequest;
@@ -182,6 +185,30 @@ class S3ReadTest extends S3Fixture {
     node.answer(ObjectRecord.class, RECORD);
     assertThat(statusOfHead(r -> r.expectedBucketOwner(owner))).isEqualTo(200);
     assertThat(statusOfHead(r -> r.expectedBucketOwner("111122223333"))).isEqualTo(403);
+  }
+
+  @Test
+  void aMissInAPlainBucketIsOneRead() {
+    node.refuse(ErrorCode.NO_SUCH_KEY);
+
+    assertThatThrownBy(() -> head(r -> {})).isInstanceOf(S3Exception.class);
+    assertThatThrownBy(() -> s3.getObjectAsBytes(r -> r.bucket(BUCKET).key("k")))
+        .isInstanceOf(S3Exception.class);
+
+    assertThat(node.requests).hasSize(2).allMatch(Request::hasStat);
+  }
+
+  @Test
+  void anObjectThatIsPutWhileAMissLooksForItsMarkerIsServed() {
+    Reply miss = Reply.newBuilder().setError(ErrorCode.NO_SUCH_KEY).setMayBeHidden(true).build();
+    VersionPage latest =
+        ScriptedNode.proto(VersionPage.class, "versions {key:'k' size:1 body:'x' version_id:7}");
+    node.script(request -> request.hasStat() ? miss : Replies.ok(ScriptedNode.INDEX, latest));
+
+    var got = s3.getObjectAsBytes(r -> r.bucket(BUCKET).key("k"));
+
+    assertThat(got.asUtf8String()).isEqualTo("x");
+    assertThat(got.response().versionId()).isEqualTo("7");
   }
 
   @Test

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.ListQuery;
 import quarry.meta.client.ObjectVersion;
 import quarry.meta.client.VersionListPage;
@@ -116,7 +115,6 @@ class S3VersionsTest extends ExampleStoreFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/versions-in-the-tools.md", withExceptions = AssertionError.class)
   void aHeadsMissNamesTheMarkerThatHidesItsKey() {
     setStatus(s3, BucketVersioningStatus.ENABLED);
     put("k", "data");
@@ -313,14 +311,14 @@ class S3VersionsTest extends ExampleStoreFixture {
 
     private void checkRead(String key, Version version, @Nullable String id) {
       if (version.data == null) {
-        SdkHttpResponse refusal =
-            refusalOf(() -> api.getObjectAsBytes(r -> r.bucket(bucket).key(key).versionId(id)));
-        assertThat(refusal.statusCode()).isEqualTo(id == null ? 404 : 405);
-        assertThat(refusal.firstMatchingHeader("x-amz-delete-marker")).hasValue("true");
-        assertThat(refusal.firstMatchingHeader("x-amz-version-id")).hasValue(version.id);
-        assertRefused(
-            id == null ? 404 : 405,
-            () -> api.headObject(r -> r.bucket(bucket).key(key).versionId(id)));
+        for (SdkHttpResponse refusal :
+            List.of(
+                refusalOf(() -> api.getObjectAsBytes(r -> r.bucket(bucket).key(key).versionId(id))),
+                refusalOf(() -> api.headObject(r -> r.bucket(bucket).key(key).versionId(id))))) {
+          assertThat(refusal.statusCode()).isEqualTo(id == null ? 404 : 405);
+          assertThat(refusal.firstMatchingHeader("x-amz-delete-marker")).hasValue("true");
+          assertThat(refusal.firstMatchingHeader("x-amz-version-id")).hasValue(version.id);
+        }
         return;
       }
       String shown = id == null && version.id.equals(NULL) ? null : version.id;

@@ -187,6 +187,27 @@ class VersionInterfacesTest {
   }
 
   @Test
+  void aProgramOfReleaseSixGetsNoSumThatItWouldMiscount() throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    String address = cluster.describe().listeners().getFirst().address();
+    Scan.Builder ofBucket = Scan.newBuilder().setUsageOnly(true);
+    ofBucket.setFrom(ByteString.copyFromUtf8(bucket + "\0"));
+    ofBucket.setTo(ByteString.copyFromUtf8(bucket + "\1"));
+    Request.Builder scan = Request.newBuilder().setScan(ofBucket);
+    Hello.Builder hello = Hello.newBuilder().setNewestLevel(FormatLevel.FOURTH).setRelease("0.6.0");
+    PutOp largest = PutOp.of("k", Long.MAX_VALUE, "e");
+    client.put(bucket, largest);
+    client.put(bucket, largest);
+
+    try (NativeSocket old = new NativeSocket(SocketFactory.getDefault(), address, hello)) {
+      assertThat(old.ask(scan).getError()).isEqualTo(ErrorCode.OK);
+      client.put(bucket, largest);
+      assertThat(old.ask(scan).getMessage()).contains("would miscount");
+    }
+    cli.ok("ledgerview", "verify");
+  }
+
+  @Test
   void theImportOfReleaseFiveIsRefusedButNotItsOtherWrites() throws IOException {
     String address = cluster.describe().voters().getFirst().address();
     Hello.Builder hello = Hello.newBuilder().setNewestLevel(FormatLevel.THIRD).setRelease("0.5.0");

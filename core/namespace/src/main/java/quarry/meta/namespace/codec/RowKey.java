@@ -18,6 +18,10 @@ public final class RowKey implements Comparable<RowKey> {
     this.hash = hash(bytes, bytes.length);
   }
 
+  public static long hash(byte[] bytes, int from, int length) {
+    return HASHER.hashBytesToLong(bytes, from, length);
+  }
+
   public static long hash(byte[] bytes, int length) {
     return HASHER.hashBytesToLong(bytes, 0, length);
   }

@@ -23,12 +23,13 @@ import quarry.meta.protocol.wire.ScanPage;
 
 /**
  * Adds to a scan's page the sums of the old versions in its stretch, so that one scan gives all
- * that is billed.
+ * that is billed. A page ends only between keys, so a key has one sum for each class, whatever its
+ * versions.
  */
 final class OldVersionScans {
   private final ScanPage.Builder sums = ScanPage.newBuilder();
 
-  /** The last sum of each class of the key at hand. */
+  /** The one sum of each class of the key at hand. */
   private final Map<String, OldVersionSum.Builder> open = new HashMap<>();
 
   private int bytes;
@@ -90,7 +91,7 @@ final class OldVersionScans {
 
   private void add(byte[] row, String storageClass, long size) {
     OldVersionSum.Builder sum = open.get(storageClass);
-    if (sum == null || sum.getBytes() + size < 0) {
+    if (sum == null) {
       sum =
           sums.addOldVersionsBuilder()
               .setBucketBytes(Keys.bucketOf(row))
@@ -99,7 +100,11 @@ final class OldVersionScans {
       open.put(storageClass, sum);
       bytes += Costs.PART_BYTES + row.length + storageClass.length();
     }
-    sum.setVersions(sum.getVersions() + 1).setBytes(sum.getBytes() + size);
+    long total = sum.getBytes() + size;
+    // Both are below 2^63, so the sign bit is the carry, which is worth two units.
+    sum.setVersions(sum.getVersions() + 1)
+        .setBytes(total & Long.MAX_VALUE)
+        .setLargeUnits(sum.getLargeUnits() + (total < 0 ? 2 : 0));
   }
 
   private static ByteString nextOf(ByteString page) {

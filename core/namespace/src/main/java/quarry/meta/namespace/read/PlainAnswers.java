@@ -36,6 +36,7 @@ final class PlainAnswers {
   private static final int MOST_BYTES = 4 * ENOUGH_BYTES;
 
   private static final byte[] NO_SUCH_KEY = ReadReplies.noSuchKey(0).toByteArray();
+  private static final byte[] NO_CURRENT_OBJECT = ReadReplies.miss(0, true).toByteArray();
   private static final byte[] NO_SUCH_BUCKET = ReadReplies.noSuchBucket(0).toByteArray();
   private static final byte[] NOT_COMPLETE = CompleteBucketRead.refusal(0).toByteArray();
 
@@ -193,7 +194,9 @@ final class PlainAnswers {
     } else if (outcome == Outcome.NO_SUCH_BUCKET) {
       replies.raw(NO_SUCH_BUCKET);
     } else if (!read.isList) {
-      replies.raw(NO_SUCH_KEY);
+      boolean mayBeHidden =
+          source.view.versioned().mayInclude(batch.bytes(), read.bucketAt, read.bucketLength);
+      replies.raw(mayBeHidden ? NO_CURRENT_OBJECT : NO_SUCH_KEY);
     }
   }
 

@@ -19,6 +19,11 @@ final class ReadReplies {
     return Reply.newBuilder().setIndex(index).setError(ErrorCode.NO_SUCH_KEY).build();
   }
 
+  /** The miss of a stat, which says whether a delete marker may hide the key. */
+  static Reply miss(long index, boolean mayBeHidden) {
+    return noSuchKey(index).toBuilder().setMayBeHidden(mayBeHidden).build();
+  }
+
   /**
    * For a read that found nothing. A record or an entry would have proved that its bucket exists.
    */

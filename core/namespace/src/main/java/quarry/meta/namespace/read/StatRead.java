@@ -1,5 +1,6 @@
 package quarry.meta.namespace.read;
 
+import com.google.protobuf.ByteString;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Records;
@@ -27,9 +28,12 @@ final class StatRead implements Read {
     if (rows.isIncomplete()) {
       return context.await(rows, () -> lookUp(context, rows));
     }
-    return record != null
-        ? ReadReplies.ok(context.index(), Records.toWire(record))
-        : ReadReplies.ifBucketExists(
-            stat.getBucketBytes(), ReadReplies.noSuchKey(context.index()), context, rows);
+    if (record != null) {
+      return ReadReplies.ok(context.index(), Records.toWire(record));
+    }
+    ByteString bucket = stat.getBucketBytes();
+    boolean mayBeHidden = context.view().versioned().mayInclude(key, 1, bucket.size());
+    return ReadReplies.ifBucketExists(
+        bucket, ReadReplies.miss(context.index(), mayBeHidden), context, rows);
   }
 }

@@ -8,6 +8,7 @@ import quarry.meta.namespace.cache.RowCache;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.namespace.codec.RememberedAnswer;
+import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.RowScope;
 import quarry.meta.namespace.store.OrderedStore;
 import quarry.meta.namespace.store.Row;
@@ -27,6 +28,7 @@ public final class AppliedState {
   private final NamespaceViews views;
   private final ControlRows control;
   private final UsageJournal usage;
+  private final VersionedNames versioned;
 
   /** Held to change or publish state. Reads never take it; pins and a new leader do. */
   private final Object applyLock = new Object();
@@ -44,9 +46,10 @@ public final class AppliedState {
       this.rowCache = new RowCache(cacheBytes, position.totals().objects());
       this.control = new ControlRows(rows, position);
       this.usage = new UsageJournal(rows);
+      this.versioned = new VersionedNames(rows);
       this.views =
           new NamespaceViews(
-              store, applyLock, new NamespaceView(position, control.settings(), rows));
+              store, applyLock, new NamespaceView(position, control.settings(), rows, versioned));
     } catch (RuntimeException e) {
       rows.close();
       store.close();
@@ -117,11 +120,14 @@ public final class AppliedState {
   }
 
   /** Returns their weight. */
-  private static long addRows(List<Effect> effects, List<Row> batch) {
+  private long addRows(List<Effect> effects, List<Row> batch) {
     long weight = 0;
     for (Effect effect : effects) {
       batch.add(effect.toRow());
       weight += effect.weight();
+      if (effect.key().kind() == RowKind.VERSIONED_MARK) {
+        versioned.addMark(effect.key().bytes());
+      }
     }
     return weight;
   }

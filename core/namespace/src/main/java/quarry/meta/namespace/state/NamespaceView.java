@@ -12,20 +12,27 @@ public final class NamespaceView implements AutoCloseable {
   private final StorePosition position;
   private final Settings settings;
   private final StoreView rows;
+  private final VersionedNames versioned;
   private final AtomicInteger references = new AtomicInteger(1);
   private final Consumer<NamespaceView> onUnused;
 
-  NamespaceView(StorePosition position, Settings settings, StoreView rows) {
-    this(position, settings, rows, _ -> {});
+  NamespaceView(
+      StorePosition position, Settings settings, StoreView rows, VersionedNames versioned) {
+    this(position, settings, rows, versioned, _ -> {});
   }
 
   /** The thread that gives back the last reference calls {@code onUnused}. */
   NamespaceView(
-      StorePosition position, Settings settings, StoreView rows, Consumer<NamespaceView> onUnused) {
+      StorePosition position,
+      Settings settings,
+      StoreView rows,
+      VersionedNames versioned,
+      Consumer<NamespaceView> onUnused) {
     this.onUnused = onUnused;
     this.position = position;
     this.settings = settings;
     this.rows = rows;
+    this.versioned = versioned;
   }
 
   public long index() {
@@ -42,6 +49,10 @@ public final class NamespaceView implements AutoCloseable {
 
   public StoreView rows() {
     return rows;
+  }
+
+  public VersionedNames versioned() {
+    return versioned;
   }
 
   /** Takes another reference, unless the last one is gone. */

@@ -84,7 +84,8 @@ public final class NamespaceViews {
         return null;
       }
       openLasting++;
-      newestLasting = new NamespaceView(position(), settings(), rows, unusedLasting::add);
+      newestLasting =
+          new NamespaceView(position(), settings(), rows, current.versioned(), unusedLasting::add);
       return newestLasting;
     }
   }
@@ -119,7 +120,7 @@ public final class NamespaceViews {
   /** Shows readers what the store holds now. */
   void publish(StorePosition position, Settings settings) {
     NamespaceView previous = current;
-    current = new NamespaceView(position, settings, store.view());
+    current = new NamespaceView(position, settings, store.view(), previous.versioned());
     retire(previous);
   }
 

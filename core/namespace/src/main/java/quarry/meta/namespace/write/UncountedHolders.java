@@ -95,7 +95,9 @@ final class UncountedHolders {
   }
 
   private boolean mayHaveOldRows() {
-    if (!mayHaveOldCounts && oldFreesEnd != 0 && AnswerClock.of(state.settings()).generation() >= oldFreesEnd) {
+    if (!mayHaveOldCounts
+        && oldFreesEnd != 0
+        && AnswerClock.of(state.settings()).generation() >= oldFreesEnd) {
       oldFreesEnd = 0;
     }
     return mayHaveOldCounts || oldFreesEnd != 0;

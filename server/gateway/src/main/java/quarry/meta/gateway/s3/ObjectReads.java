@@ -17,7 +17,6 @@ import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.StorageClasses;
 import quarry.meta.protocol.VersionIds;
 import quarry.meta.protocol.wire.Cause;
-import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListVersions;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Part;
@@ -25,7 +24,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.VersionPage;
 
-/** HeadObject and GetObject. Both are one stat, unless they ask for a part. */
+/** HeadObject and GetObject. Both are one stat, unless they ask for a part or may meet a marker. */
 final class ObjectReads {
   /** Each sets the header whose name follows {@code response-} in its own. */
   private static final RequestField[] OVERRIDES =
@@ -56,56 +55,59 @@ final class ObjectReads {
         request.bucket(),
         request.key(),
         request.versionId(),
-        record -> {
-          if (request.has(RequestField.PART_NUMBER) && part <= record.getPartCount()) {
-            PartReads.find(
-                call,
-                record,
-                part,
-                (current, found) ->
-                    call.respond(
-                        answer(request, current, found, data)
-                            .add("x-amz-mp-parts-count", record.getPartCount())),
-                () -> serve(call, data));
-          } else if (call.isProxied() && request.operation() == Operation.HEAD_OBJECT) {
-            call.respond(ProxiedHead.answer(record, () -> answer(request, record, null, data)));
-          } else {
-            call.respond(answer(request, record, null, data));
-          }
-        },
-        refusal -> onMiss(call, refusal));
+        record -> serveRecord(call, record, data),
+        refusal -> onMiss(call, refusal, data));
   }
 
-  /** Only a GET looks for a marker that hides its key, since a HEAD's miss must stay one lookup. */
-  private static boolean onMiss(S3Call call, Reply miss) {
+  private static void serveRecord(S3Call call, ObjectRecord record, Data data) {
+    S3Request request = call.request();
+    int part = request.count(RequestField.PART_NUMBER, 1);
+    if (request.has(RequestField.PART_NUMBER) && part <= record.getPartCount()) {
+      PartReads.find(
+          call,
+          record,
+          part,
+          (current, found) ->
+              call.respond(
+                  answer(request, current, found, data)
+                      .add("x-amz-mp-parts-count", record.getPartCount())),
+          () -> serve(call, data));
+    } else if (call.isProxied() && request.operation() == Operation.HEAD_OBJECT) {
+      call.respond(ProxiedHead.answer(record, () -> answer(request, record, null, data)));
+    } else {
+      call.respond(answer(request, record, null, data));
+    }
+  }
+
+  /**
+   * Where a marker may hide the key, the stat's miss is dropped. The whole answer then comes from
+   * one read of the key's latest version, and so is true at one index.
+   */
+  private static boolean onMiss(S3Call call, Reply miss, Data data) {
     S3Request request = call.request();
     if (miss.getCause() == Cause.DELETE_MARKER) {
       throw VersionHeaders.ofNamedMarker(miss);
-    } else if (request.operation() != Operation.GET_OBJECT
-        || request.versionId() != null
-        || miss.getError() != ErrorCode.NO_SUCH_KEY) {
+    } else if (!miss.getMayBeHidden()) {
       return false;
     }
-    Runnable restoreIndex = call.keepIndex();
-    ListVersions.Builder latest =
+    ListVersions.Builder first =
         ListVersions.newBuilder()
             .setBucket(request.bucket())
             .setPrefix(request.key())
-            .setMaxKeys(1);
+            .setMaxKeys(1)
+            .setFullRecords(true);
     call.ask(
-        Request.newBuilder().setListVersions(latest),
+        Request.newBuilder().setListVersions(first),
         body -> {
-          for (ObjectRecord first : VersionPage.parseFrom(body).getVersionsList()) {
-            if (first.getDeleteMarker() && first.getKey().equals(request.key())) {
-              throw VersionHeaders.hiddenBy(first, miss);
-            }
+          ObjectRecord latest =
+              VersionPage.parseFrom(body).getVersionsList().stream()
+                  .filter(each -> each.getKey().equals(request.key()))
+                  .findFirst()
+                  .orElseThrow(() -> ReplyErrors.toRefusal(miss));
+          if (latest.getDeleteMarker()) {
+            throw VersionHeaders.hiddenBy(latest, miss);
           }
-          restoreIndex.run();
-          throw ReplyErrors.toRefusal(miss);
-        },
-        _ -> {
-          restoreIndex.run();
-          throw ReplyErrors.toRefusal(miss);
+          serveRecord(call, latest, data);
         });
     return true;
   }

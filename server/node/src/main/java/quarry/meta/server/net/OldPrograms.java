@@ -1,15 +1,21 @@
 package quarry.meta.server.net;
 
+import com.google.protobuf.ByteString;
+import java.io.IOException;
 import java.util.function.IntSupplier;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.Release;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.RequestHandler;
+import quarry.meta.protocol.SplitMessage;
 import quarry.meta.protocol.Writes;
+import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Hello;
+import quarry.meta.protocol.wire.OldVersionSum;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.call.Call;
+import quarry.meta.protocol.wire.ScanPage;
 import quarry.meta.requests.OutdatedCallers;
 
 /**
@@ -20,6 +26,12 @@ import quarry.meta.requests.OutdatedCallers;
  * @param requiredLevel rises before the cluster's level does
  */
 record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
+  private static final Reply LARGE_SUM =
+      Replies.error(
+          ErrorCode.INVALID_ARGUMENT,
+          "one key's old versions have 2^63 bytes or more, which release 0.6.0 would miscount;"
+              + " upgrade this program");
+
   private static final String OLD_IMPORT =
       "is the import of release 0.5.0, which can undo deletes and name freed blobs, and is refused"
           + " at format level 4; run this release's import";
@@ -49,11 +61,12 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
 
   /**
    * Guards the requests of a program that predates level 4. It notes that in each one that could
-   * show old versions, and refuses the program's import from that level on.
+   * show old versions, and refuses the program's import from that level on. A program of 0.6.0 is
+   * only kept from sums that it cannot read.
    */
   RequestHandler marking(Hello hello, String host, RequestHandler requests) {
     if (hello.getNewestLevel() >= FormatLevel.FOURTH) {
-      return requests;
+      return hello.getRelease().startsWith("0.6.") ? withoutLargeSums(requests) : requests;
     }
     return call -> {
       Request request = call.request();
@@ -67,6 +80,30 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
       }
       requests.handle(call);
     };
+  }
+
+  /** Release 0.6.0 would leave a sum's large units out of its bills. */
+  private static RequestHandler withoutLargeSums(RequestHandler requests) {
+    return call -> {
+      if (call.request().hasScan()) {
+        call.addFilter((_, reply) -> hasLargeSum(reply) ? LARGE_SUM : reply);
+      }
+      requests.handle(call);
+    };
+  }
+
+  private static boolean hasLargeSum(Reply scanned) {
+    try {
+      for (ByteString sum :
+          SplitMessage.of(scanned.getBody(), ScanPage.OLD_VERSIONS_FIELD_NUMBER).parts()) {
+        if (OldVersionSum.parseFrom(sum).getLargeUnits() > 0) {
+          return true;
+        }
+      }
+      return false;
+    } catch (IOException e) {
+      throw new IllegalStateException("a scan's own page is unreadable", e);
+    }
   }
 
   /** Notes the caller for {@code upgrade}, and returns whether it has ended the call. */
