@@ -119,7 +119,6 @@ Names that are not valid header names are left out of replies, and are counted i
 
 [Versions](../docs/concepts/versions.md) follow S3's rules. Some replies say less than S3's:
 
-- A HEAD of a key that a delete marker hides gives 404 without `x-amz-delete-marker`. A GET has the header.
 - A read of the `null` version has `x-amz-version-id`, and a copy has `x-amz-copy-source-version-id`, only if the request named the version.
 - DeleteObjects does not say that a version which it removed was a marker.
 

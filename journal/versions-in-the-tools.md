@@ -36,7 +36,7 @@ S3 adds `x-amz-delete-marker` to the 404 of a hidden key. A miss is the main job
 | Look for a marker after each miss | A second read, on a worker, in every bucket |
 | Keep "versioned" in the cache of buckets | Enabling would have to empty every thread's cache, on the fastest path |
 | Only the store's own HEAD looks | Listeners must answer as the store does |
-| **Only a GET looks** | Chosen. The status is the same either way |
+| **Only a GET looks** | Chosen for 0.6.0, since the status is the same either way. [Replaced since](bugs/miss-names-no-marker.md) |
 
 ## Below format level 4
 

@@ -163,6 +163,7 @@ paths:
                 continuationToken: {type: string}
                 pin: {$ref: "#/components/schemas/Id"}
                 fullRecords: {type: boolean}
+                knownKinds: {type: array, items: {type: string}, description: Full records of a versioned bucket under a pin need old-version}
                 glob: {type: string, minLength: 1}
                 modifiedSinceMs: {$ref: "#/components/schemas/Count"}
                 from: {$ref: "#/components/schemas/Bytes"}
@@ -336,6 +337,7 @@ paths:
                 to: {$ref: "#/components/schemas/Bytes"}
                 maxBytes: {$ref: "#/components/schemas/Count"}
                 fullRecords: {type: boolean}
+                knownKinds: {type: array, items: {type: string}, description: Full records of a versioned bucket need old-version}
             example: {pin: "3f9a6c1d2e4b8a70", fullRecords: true}
       responses:
         "200": {$ref: "#/components/responses/ScanPage"}

@@ -73,7 +73,8 @@ public final class Replies {
         ErrorCode.INVALID_ARGUMENT,
         "the bucket "
             + bucket
-            + " keeps old versions, which a program of release 0.5.0 would miss; upgrade it to "
-            + Release.CURRENT);
+            + " keeps old versions, which this program would miss; upgrade one of release 0.5.0 to "
+            + Release.CURRENT
+            + ", or over JSON name old-version in knownKinds");
   }
 }

@@ -51,7 +51,7 @@ list-buckets | {'prefix':'p','startAfter':'s','maxBuckets':2} | list_buckets {pr
 read-index | {} | read_index {}
 open-pin | {'leaseMs':1,'ranges':2} | open_pin {lease_ms:1 ranges:2}
 close-pin | {'pin':'0000000000000007'} | close_pin {pin_id:7}
-scan | {'pin':'0000000000000007','from':'YQ==','to':'Yg==','maxBytes':9,'fullRecords':true} | scan {pin_id:7 from:'a' to:'b' max_bytes:9 full_records:true knows_other_rows:true}
+scan | {'pin':'0000000000000007','from':'YQ==','to':'Yg==','maxBytes':9,'fullRecords':true} | scan {pin_id:7 from:'a' to:'b' max_bytes:9 full_records:true knows_other_rows:true} caller_predates_versions:true
 changes | {'afterIndex':3,'trustIndex':true,'waitMs':4,'clusterId':'c'} | read_changes {after_index:3 wait_ms:4} cluster_id:'c'
 add-voter | {'id':'v','address':'h:1'} | admin {add_voter {id:'v' address:'h:1'}}
 reset-time | {'wereRight':true} | admin {reset_time {were_right:true}}

@@ -1,5 +1,7 @@
 package quarry.meta.acceptance;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -184,6 +186,34 @@ class VersionInterfacesTest {
       assertThat(old.ask(scan).getMessage()).contains("keeps old versions");
       assertThat(current.ask(scan).getError()).isEqualTo(ErrorCode.OK);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"list", "scan"})
+  void overJsonOnlyASweepThatKnowsVersionsGetsLocations(String operation) throws Exception {
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    String pin = json.ok("open-pin", "'objectModel':true").get("pin").asText();
+    String sweep =
+        (operation.equals("list") ? "'bucket':'" + bucket + "'," : "") + "'pin':'" + pin + "'";
+
+    assertThat(json.postOnly(operation, sweep).body().has("error")).isFalse();
+    sweep += ",'fullRecords':true";
+    assertThat(json.postOnly(operation, sweep).body().get("message").asText())
+        .contains("keeps old versions", "knownKinds");
+    sweep += ",'knownKinds':['put','delete','old-version']";
+    assertThat(json.postOnly(operation, sweep).body().has("error")).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/old-json-collector-frees-a-kept-version.md",
+      withExceptions = AssertionError.class)
+  void overJsonOnlyAWriterThatKnowsVersionsIsToldWhatItDisplaced() throws Exception {
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    client.put(bucket, PutOp.of("k", 1, "e"));
+
+    assertThat(json.outcome("delete", "'key':'k','returnPrevious':true,'objectModel':true"))
+        .startsWith("400");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package quarry.meta.gateway.json;
 
+import quarry.meta.protocol.wire.Change;
 import com.google.protobuf.ByteString;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.CursorTokens;
@@ -123,6 +124,22 @@ final class ReadRequests {
         // The refusal is for old backup programs, and none of those speaks JSON.
         .setKnowsOtherRows(true)
         .build();
+  }
+
+  /**
+   * Full records under a pin can serve to free every blob that they do not name. So they come from
+   * a versioned bucket only if the caller says that it knows old versions.
+   */
+  static void markSweepWithoutVersions(Fields in, Request.Builder request) {
+    if (request.hasScan() || request.hasListObjects()) {
+      ListObjects list = request.getListObjects();
+      boolean knowsVersions =
+          in.has("knownKinds")
+              && KindNames.parse(in.texts("knownKinds")).contains(Change.Kind.OLD_VERSION);
+      boolean maySweep =
+          request.getScan().getFullRecords() || (list.getFullRecords() && list.getPinId() != 0);
+      request.setCallerPredatesVersions(maySweep && !knowsVersions);
+    }
   }
 
   /** A cursor also names the request's cluster and history. */

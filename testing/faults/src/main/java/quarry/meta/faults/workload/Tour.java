@@ -36,6 +36,9 @@ final class Tour implements Actor {
   /** Small pages, and pins that end at once. */
   private static final Set<String> SET_TO_ONE = Set.of("max_keys", "max_bytes", "lease_ms");
 
+  private static final List<String> ALL_KINDS =
+      List.of("put", "delete", "create-bucket", "update-bucket", "delete-bucket", "upload", "parts-freed", "old-version");
+
   private final Caller caller;
   private final List<Function<Freshness, Long>> reads;
   private final RandomGenerator random;
@@ -77,7 +80,7 @@ final class Tour implements Actor {
 
   /** The JSON reads that workers do not make, less those that need a pin. */
   static Tour of(
-      Caller caller, JsonApi api, String bucket, Witness witness, RandomGenerator random) {
+      Caller caller, JsonApi api, boolean upgraded, String bucket, Witness witness, RandomGenerator random) {
     return new Tour(
         caller,
         List.of(
@@ -97,7 +100,10 @@ final class Tour implements Actor {
                         "maxBytes",
                         1,
                         "objectModel",
-                        true),
+                        true,
+                        // Release 0.5.0 takes no knownKinds, and this bucket keeps no versions.
+                        upgraded ? "knownKinds" : "bucket",
+                        upgraded ? ALL_KINDS : bucket),
                     freshness)),
         random);
   }

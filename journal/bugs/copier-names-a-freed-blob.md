@@ -1,0 +1,39 @@
+# A put into a plain bucket could name a blob that had just been freed
+
+- **Kind:** lost data
+- **State:** narrowed
+- **Found by:** a model-run review of birth tokens, and independent model-run testing of writes
+- **Cases:** writes/copier-names-a-freed-blob
+
+## How it showed
+
+A copier read a counted record, and another caller deleted it. The copier's put of that location into a bucket without `countBlobs` succeeded, after the stream had freed the blob.
+
+## Cause
+
+`UncountedHolders` read only the location's count, which goes with its last holder.
+
+## Fix
+
+It also reads the fact that the leader logs with each announcement, and refuses with `UnheldLocation`. That holds for an import too, since one into a plain bucket does not ask its user to vouch for blobs.
+
+A new leader used to stop looking once it had found no count in the store. The last blob may just have been freed, and its bucket removed. So if any bucket is or was marked, it goes on until the earlier leaders' facts have expired.
+
+## Tests
+
+`BlobGuardTest.noPutGivesAFreedLocationToAPlainBucket`.
+
+## Cost
+
+In a cluster that counts blobs, a plain put with a location reads up to two more rows, in the same round. A cluster with uploads or versions but no counts does so for up to 30 minutes after an election. Others read nothing more. It was not timed.
+
+## What remains
+
+The fact expires after 15 to 30 minutes, and a later put is accepted: `BlobGuardTest.aPlainBucketRefusesAFreedLocationForEverToo` is expected to fail.
+That put is byte for byte the put of a new location, and the cluster is in the state that it would have if the location had never existed. So a fix must change one of the two:
+
+| Option | Why not |
+|---|---|
+| Require a birth token in plain buckets | Every plain writer with locations would be refused, once any tenant had set `countBlobs` |
+| Keep a row for every freed blob | Every replica and backup grows with each delete, for good. At 5,000 frees a second and 26 bytes each, that is 4 TB a year |
+| A filter of fixed size | It ends by refusing new locations |
