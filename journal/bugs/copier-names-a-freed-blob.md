@@ -15,7 +15,8 @@ A copier read a counted record, and another caller deleted it. The copier's put 
 
 ## Fix
 
-It also reads the fact that the leader logs with each announcement, and refuses with `UnheldLocation`. That holds for an import too, since one into a plain bucket does not ask its user to vouch for blobs.
+It also reads the fact that the leader logs with each announcement, and refuses with `UnheldLocation`.
+The first version refused an import's writes too, and `UndoModelTest` failed: the runbook's undo brings back announced blobs, which its operator has kept. So an import passes.
 
 A new leader used to stop looking once it had found no count in the store. The last blob may just have been freed, and its bucket removed. So if any bucket is or was marked, it goes on until the earlier leaders' facts have expired.
 
@@ -28,6 +29,8 @@ A new leader used to stop looking once it had found no count in the store. The l
 In a cluster that counts blobs, a plain put with a location reads up to two more rows, in the same round. A cluster with uploads or versions but no counts does so for up to 30 minutes after an election. Others read nothing more. It was not timed.
 
 ## What remains
+
+An import into a plain bucket passes even without `--blobs-kept`, since its writes do not say whether that was given. A field for it must wait until no node of 0.6.0 is left, which would refuse the request.
 
 The fact expires after 15 to 30 minutes, and a later put is accepted: `BlobGuardTest.aPlainBucketRefusesAFreedLocationForEverToo` is expected to fail.
 That put is byte for byte the put of a new location, and the cluster is in the state that it would have if the location had never existed. So a fix must change one of the two:

@@ -1,7 +1,7 @@
 # A put could name a blob that was already free
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** model-run testing of copies
 
 ## How it showed
@@ -33,6 +33,18 @@ A put after the row had expired was still accepted, and so was one in the form o
 
 Two blobs with one location are one blob to the leader. That delays a free, and loses nothing.
 
+## Below level 4
+
+Programs of 0.5.0 send no token, and must be served until the raise. Two changes narrow that:
+
+- A token that is sent is now judged at level 3 too. Only the empty one of a node of 0.5.0 passes.
+- Below level 4 the leader keeps a freed blob's count, as zero, and refuses that location for good, in every bucket. Earlier releases read such a row as no holder, so it needs no new format.
+
+That costs a row on every replica for each blob that is freed between the upgrade of the leader and the raise. Nothing removes those rows. A blob that a tenant or an import brought, or a tenant dropped, gets none, since a tenant could otherwise fill the disks past its quota.
+
+What remains is a put without a token, at level 3, of one of those blobs or of one that an earlier release freed over 15 minutes before. For the second no fix is possible: the cluster has no trace of the location, and the request is the one that 0.5.0 sends for a new blob.
+`BlobGuardTest.belowLevelFourALocationThatAnEarlierReleaseFreedIsRefusedToo` is expected to fail.
+
 ## Tests
 
-`BlobGuardTest.aFreedLocationIsRefusedForEverThoughItsRowExpires`, `onlyAnImportMayNameAFreedLocationWhateverFormItsWriteHas`, and the model in `BlobLivesTest`.
+`BlobGuardTest.aFreedLocationIsRefusedForEverThoughItsRowExpires`, `belowLevelFourAFreedLocationIsRefusedForEverToo`, `belowLevelFourATokenThatIsSentMustStillBeLive`, `onlyAnImportMayNameAFreedLocationWhateverFormItsWriteHas`, and the model in `BlobLivesTest`.

@@ -263,6 +263,9 @@ class BlobGuardTest {
       }
     }
     ok(put("c", "other").setBucket(PLAIN));
+    Request.Builder undo = request(put("c", "L").setBucket(PLAIN)).toBuilder();
+    assertThat(node.write(undo.setWriteSource(WriteSource.FROM_IMPORT).build()).getError())
+        .isEqualTo(ErrorCode.OK);
   }
 
   @Test
@@ -270,9 +273,7 @@ class BlobGuardTest {
       value = "journal/bugs/copier-names-a-freed-blob.md",
       withExceptions = AssertionError.class)
   void aPlainBucketRefusesAFreedLocationForEverToo() {
-    ok(asNew(put("a", "L")));
-    ok(delete("a").setObjectModel(true));
-    passMinutes(45);
+    freeAndForget(asNew(put("a", "L")));
 
     assertThat(node.write(put("b", "L").setBucket(PLAIN)).getCause())
         .isEqualTo(Cause.UNHELD_LOCATION);
@@ -345,16 +346,49 @@ class BlobGuardTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/put-names-a-freed-blob.md",
-      withExceptions = AssertionError.class)
   void belowLevelFourAFreedLocationIsRefusedForEverToo() {
     node.formatLevel = FormatLevel.THIRD;
     ok(put("a", "L"));
     ok(delete("a"));
     passMinutes(45);
 
+    for (int level : List.of(FormatLevel.THIRD, FormatLevel.FOURTH)) {
+      node.formatLevel = level;
+      node.flushAndRestart();
+      for (Write.Builder late :
+          List.of(put("b", "L"), asNew(put("b", "L")), put("b", "L").setBucket(PLAIN))) {
+        assertThat(node.write(late).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+      }
+    }
+    node.write(request(put("b", "L")).toBuilder().setWriteSource(WriteSource.FROM_IMPORT).build());
+    ok(put("second holder", "L"));
+  }
+
+  @Test
+  void belowLevelFourATokenThatIsSentMustStillBeLive() {
+    Write.Builder first = asNew(put("a", "L"));
+    freeAndForget(first);
+    node.formatLevel = FormatLevel.THIRD;
+
+    assertThat(node.write(first).getCause()).isEqualTo(Cause.EXPIRED_BIRTH_TOKEN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/put-names-a-freed-blob.md",
+      withExceptions = AssertionError.class)
+  void belowLevelFourALocationThatAnEarlierReleaseFreedIsRefusedToo() {
+    freeAndForget(asNew(put("a", "L")));
+    node.formatLevel = FormatLevel.THIRD;
+
     assertThat(node.write(put("b", "L")).getCause()).isEqualTo(Cause.UNHELD_LOCATION);
+  }
+
+  /** At level 4, which leaves no row of the blob, just as the leaders of earlier releases do. */
+  private void freeAndForget(Write.Builder put) {
+    ok(put);
+    ok(delete("a").setObjectModel(true));
+    passMinutes(45);
   }
 
   @Test

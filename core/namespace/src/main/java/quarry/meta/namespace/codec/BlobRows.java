@@ -47,7 +47,7 @@ public final class BlobRows {
     return in.remaining() > 0;
   }
 
-  /** A blob without a row has no holder. */
+  /** A blob without a row has no holder. One with a count of 0 was freed below format level 4. */
   public static long decodeCount(byte @Nullable [] value) {
     return value == null ? 0 : new ByteReader(value).varint();
   }

@@ -24,6 +24,7 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.write.WithheldBlobs.Verdict;
+import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.wire.Part;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.WriteSource;
@@ -41,6 +42,9 @@ final class BlobCounts {
 
     /** Known once the counts are written. */
     long holders;
+
+    /** Likewise. The location had a count of zero. */
+    boolean wasFreed;
   }
 
   private final List<Effect> changes;
@@ -91,6 +95,12 @@ final class BlobCounts {
   boolean hadNoHolder(ByteString location) {
     Tally tally = locations.get(location);
     return tally != null && tally.holders == tally.gained;
+  }
+
+  /** Whether a row from before format level 4 shows that the location was announced. */
+  boolean wasFreed(ByteString location) {
+    Tally tally = locations.get(location);
+    return tally != null && tally.wasFreed;
   }
 
   /** Returns a bucket in which a counted blob or a set of parts loses a holder, or null. */
@@ -202,7 +212,9 @@ final class BlobCounts {
     byte[] count = txn.get(row);
     long holders = BlobRows.decodeCount(count) + tally.gained;
     tally.holders = holders;
-    boolean needsProof = count == null ? isByTenant || isByImport : BlobRows.needsProof(count);
+    tally.wasFreed = count != null && holders == tally.gained;
+    boolean needsProof =
+        (count == null || tally.wasFreed) ? isByTenant || isByImport : BlobRows.needsProof(count);
     if (holders > 0) {
       txn.put(row, BlobRows.encodeCount(holders, needsProof));
     } else if (holders == 0
@@ -218,6 +230,9 @@ final class BlobCounts {
       Verdict verdict = needsProof || isByTenant ? withheld.verdictOn(location) : Verdict.FREE;
       if (verdict == Verdict.UNKNOWN) {
         txn.put(row, BlobRows.encodeCount(1, true));
+      } else if (!needsProof && !isByTenant && !Feature.BLOB_GUARD.isOnAt(txn.formatLevel())) {
+        // Puts need no token yet, so only a lasting row can stop a late one. No quota counts it.
+        txn.put(row, BlobRows.encodeCount(0, false));
       } else {
         txn.delete(row);
       }

@@ -18,7 +18,9 @@ import quarry.meta.protocol.wire.WriteSource;
 
 /**
  * Refuses a write that could name a dead blob, or free a live one. Two invariants hold from format
- * level 4, for every caller but an import. Below that level the leader only notes who breaks them.
+ * level 4, for every caller but an import. Below that level the leader only notes who breaks them,
+ * but judges any token that is sent, and {@link BlobCounts} keeps a row for most blobs that it
+ * frees.
  *
  * <ol>
  *   <li>A counted location gets its first holder only from a write with a birth token. The leader
@@ -87,7 +89,7 @@ final class BlobGuard {
   private void requireNew(NamedLocation named, RecentFact freed, Transaction txn)
       throws WriteRefusal {
     BirthToken birth = named.birth();
-    if (freed.recall(txn) != null) {
+    if (blobs.wasFreed(named.location()) || freed.recall(txn) != null) {
       throw refusal(
           Cause.UNHELD_LOCATION,
           "the location of %s has been announced as free; store the data under a new location, and"
@@ -101,13 +103,19 @@ final class BlobGuard {
                 + " blob is new, send a birth token",
             named.key());
       }
-    } else if (Feature.BLOB_GUARD.isOnAt(txn.formatLevel()) && !txn.honours(birth)) {
+    } else if (mustBeHonoured(birth, txn) && !txn.honours(birth)) {
       throw refusal(
           Cause.EXPIRED_BIRTH_TOKEN,
           "the birth token of %s is too old, or of another history, so an earlier attempt's blob"
               + " may have been freed; store the data under a new location",
           named.key());
     }
+  }
+
+  /** A node of 0.5.0 gives an empty token, which says nothing. */
+  private static boolean mustBeHonoured(BirthToken birth, Transaction txn) {
+    return Feature.BLOB_GUARD.isOnAt(txn.formatLevel())
+        || !birth.equals(BirthToken.getDefaultInstance());
   }
 
   private boolean isEnforced(Transaction txn, ByteString bucket, String fault) {

@@ -99,7 +99,7 @@ final class BufferedTransaction implements Transaction {
     if (footprint.mayShareBlobs()) {
       countSharedBlobs(request);
     }
-    uncounted.check(changes, footprint.mayShareBlobs(), this);
+    uncounted.check(request, changes, footprint.mayShareBlobs(), this);
   }
 
   private void countSharedBlobs(Request request) throws WriteRefusal {

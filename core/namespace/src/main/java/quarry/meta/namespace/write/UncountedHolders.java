@@ -18,12 +18,14 @@ import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.WriteSource;
 
 /**
  * The invariant: no write gives a bucket without {@code countBlobs} a location that is known to be
- * freed, or a counted one unless {@link WithheldBlobs} will search for such holders before that
- * blob is announced. A cluster that shares no blob reads nothing for this. For the pipeline's
- * thread. See journal/bugs/plain-bucket-holds-a-counted-blob.md.
+ * freed, unless it is an import's, or a counted one unless {@link WithheldBlobs} will search for
+ * such holders before that blob is announced. A cluster that shares no blob reads nothing for this.
+ * For the pipeline's thread. See journal/bugs/plain-bucket-holds-a-counted-blob.md.
  */
 final class UncountedHolders {
   private final AppliedState state;
@@ -62,7 +64,8 @@ final class UncountedHolders {
   }
 
   /** Call it once the write's own counts are among its changes, and before it is committed. */
-  void check(List<Effect> changes, boolean mayShareBlobs, Transaction txn) throws WriteRefusal {
+  void check(Request request, List<Effect> changes, boolean mayShareBlobs, Transaction txn)
+      throws WriteRefusal {
     if (mayShareBlobs && !hasNewCounts) {
       hasNewCounts = changes.stream().anyMatch(each -> each.key().kind() == RowKind.BLOB_COUNT);
     }
@@ -77,15 +80,20 @@ final class UncountedHolders {
       host.runScan(this::searchStore);
     }
     txn.load(gained.stream().flatMap(each -> rowsOf(each, txn.settings())).toList());
+    // An undo imports blobs that were announced, and that its operator has kept from being freed.
+    boolean isImport = request.getWriteSource() == WriteSource.FROM_IMPORT;
     for (ByteString location : gained) {
       byte[] count = txn.get(BlobRows.countKey(location));
-      if (count == null && RecentFact.freed(location).recall(txn) != null) {
+      boolean isHeld = BlobRows.decodeCount(count) > 0;
+      if (!isHeld
+          && !isImport
+          && (count != null || RecentFact.freed(location).recall(txn) != null)) {
         throw new WriteRefusal(
             ErrorCode.INVALID_ARGUMENT,
             Cause.UNHELD_LOCATION,
             "the write names a location that has been announced as free; store the data under a"
                 + " new location");
-      } else if (count != null && !BlobRows.needsProof(count)) {
+      } else if (count != null && isHeld && !BlobRows.needsProof(count)) {
         throw new WriteRefusal(
             ErrorCode.INVALID_ARGUMENT,
             "the write gives a counted location to a bucket that has no countBlobs, so the blob"

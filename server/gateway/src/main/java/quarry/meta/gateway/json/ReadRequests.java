@@ -1,10 +1,10 @@
 package quarry.meta.gateway.json;
 
-import quarry.meta.protocol.wire.Change;
 import com.google.protobuf.ByteString;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ListVersions;

@@ -37,7 +37,15 @@ final class Tour implements Actor {
   private static final Set<String> SET_TO_ONE = Set.of("max_keys", "max_bytes", "lease_ms");
 
   private static final List<String> ALL_KINDS =
-      List.of("put", "delete", "create-bucket", "update-bucket", "delete-bucket", "upload", "parts-freed", "old-version");
+      List.of(
+          "put",
+          "delete",
+          "create-bucket",
+          "update-bucket",
+          "delete-bucket",
+          "upload",
+          "parts-freed",
+          "old-version");
 
   private final Caller caller;
   private final List<Function<Freshness, Long>> reads;
@@ -80,7 +88,12 @@ final class Tour implements Actor {
 
   /** The JSON reads that workers do not make, less those that need a pin. */
   static Tour of(
-      Caller caller, JsonApi api, boolean upgraded, String bucket, Witness witness, RandomGenerator random) {
+      Caller caller,
+      JsonApi api,
+      boolean upgraded,
+      String bucket,
+      Witness witness,
+      RandomGenerator random) {
     return new Tour(
         caller,
         List.of(

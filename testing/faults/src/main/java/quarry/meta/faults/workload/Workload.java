@@ -388,7 +388,8 @@ public final class Workload implements AutoCloseable {
         Tour.of(callerAt(node, wire), wire, upgraded, bucket, witness, random.split()),
         PROBE_PERIOD);
     traffic.start(
-        Tour.of(callerAt(node, http), http, upgraded, bucket, witness, random.split()), PROBE_PERIOD);
+        Tour.of(callerAt(node, http), http, upgraded, bucket, witness, random.split()),
+        PROBE_PERIOD);
     JsonApi pins = new JsonApi(json, PROBE_TIMEOUT);
     traffic.start(
         new JsonPinReader(callerAt(node, pins), pins, keyspace, random.split()), HTTP_PROBE_PERIOD);
