@@ -25,7 +25,7 @@ records, which no view keeps, and a change does not carry the inline body that i
 ## Slow databases
 
 Deferring a build's changes makes it end when the database is slower than the log, but those changes are lost in a crash, and the build with them. So a build
-defers only after an earlier one has lost the log.
+defers only after an earlier one has lost the log. Either kind stands still while the database takes its pages, so [the mirror keeps the log for it](slow-databases.md).
 
 ## Costs
 

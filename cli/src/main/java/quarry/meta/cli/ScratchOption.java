@@ -11,8 +11,8 @@ final class ScratchOption {
       paramLabel = "DIR",
       defaultValue = "${sys:java.io.tmpdir}",
       description =
-          "Room for sorting, and for a backup or base on its way to or from a bucket."
-              + " Default: ${DEFAULT-VALUE}.")
+          "Room for sorting, for changes that wait for a database, and for a backup or base on its"
+              + " way to or from a bucket. Default: ${DEFAULT-VALUE}.")
   private Path folder;
 
   /** Resolved, so that an error names a missing folder and not a file in it. */

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.audit.ViewExportFormat;
 import quarry.meta.ledgerview.host.Adoption;
+import quarry.meta.ledgerview.mirror.PageSpool;
 import quarry.meta.ledgerview.mirror.SharedChanges;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.ledgerview.sql.Database;
@@ -113,7 +114,10 @@ class HistoryTest extends OnEachEngine {
 
   private void assertRefused(FakeCluster other, View view) {
     try (MirrorProcess mirror =
-        new MirrorProcess(rig.url, new SharedChanges(other), List.of(view))) {
+        new MirrorProcess(
+            rig.url,
+            new SharedChanges(other, new PageSpool(MirrorProcess.SCRATCH, PageSpool.MAX_BYTES)),
+            List.of(view))) {
       assertThatThrownBy(() -> rig.pollUnchecked(5, mirror))
           .isInstanceOf(WrongDatabaseException.class)
           .hasMessageContainingAll(view.table().name(), "another history");

@@ -9,6 +9,7 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.MirrorEvents;
+import quarry.meta.ledgerview.mirror.PageSpool;
 import quarry.meta.ledgerview.mirror.SharedChanges;
 import quarry.meta.ledgerview.mirror.SharedScans;
 import quarry.meta.ledgerview.mirror.ViewMirror;
@@ -41,7 +42,10 @@ class SeededMirrorTest {
       this.seed = seed;
       random = new Random(seed);
       cluster = new FakeCluster("cluster", random);
-      shared = new SharedScans(new SharedChanges(cluster), () -> nowMs);
+      shared =
+          new SharedScans(
+              new SharedChanges(cluster, new PageSpool(MirrorProcess.SCRATCH, PageSpool.MAX_BYTES)),
+              () -> nowMs);
       view = Rig.VIEWS.get(seed % Rig.VIEWS.size());
       store = new MemoryViewStore(view.table());
     }

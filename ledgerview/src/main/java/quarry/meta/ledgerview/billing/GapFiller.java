@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.History;
 import quarry.meta.follow.SourceReader;
+import quarry.meta.ledgerview.mirror.Chore;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
 import quarry.meta.protocol.LogPosition;
 import quarry.meta.protocol.TimeStep;
@@ -44,7 +45,7 @@ final class GapFiller {
   private final Runnable onTakenOver;
   private final GapRecovery recovery;
   private final Map<Long, Pause> pauses = new HashMap<>();
-  private long nextLookMs = Long.MIN_VALUE;
+  private final Chore looks = Chore.check(LOOK_INTERVAL_MS);
   private @Nullable Attempt attempt;
 
   GapFiller(
@@ -68,12 +69,12 @@ final class GapFiller {
    */
   long poll(long nowMs, long meterIndex) {
     try {
-      if (attempt == null && nowMs >= nextLookMs) {
-        nextLookMs = nowMs + LOOK_INTERVAL_MS;
+      if (looks.isDue(nowMs) && attempt == null) {
+        looks.begin(nowMs);
         recovery.poll(nowMs);
         attempt = startOne(nowMs);
       }
-      return attempt == null ? nextLookMs : attempt.advance(nowMs, meterIndex);
+      return attempt == null ? looks.dueMs() : attempt.advance(nowMs, meterIndex);
     } catch (WrongDatabaseException e) {
       throw e;
     } catch (RuntimeException e) {
@@ -110,7 +111,7 @@ final class GapFiller {
 
   private long end() {
     attempt = null;
-    return nextLookMs;
+    return looks.dueMs();
   }
 
   private boolean turnsToArchive(MeterFeed feed, QuarryException failure) {

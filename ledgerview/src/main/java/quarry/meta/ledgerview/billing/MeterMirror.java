@@ -9,6 +9,7 @@ import quarry.meta.client.QuarryException;
 import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.mirror.Backlog;
+import quarry.meta.ledgerview.mirror.Chore;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Standby;
 import quarry.meta.ledgerview.mirror.WrongDatabaseException;
@@ -41,11 +42,11 @@ public final class MeterMirror {
   private final GapFiller filler;
   private final TotalsCheck totalsCheck;
   private final ClockReadings clocks = new ClockReadings();
+  private final Chore looks = Chore.check(LOOK_INTERVAL_MS);
 
   private @Nullable MeterUpdater updater;
   private @Nullable Rewind rewind;
   private @Nullable Search search;
-  private long nextLookMs = Long.MIN_VALUE;
   private long retryAtMs = Long.MIN_VALUE;
   private long storeClockOffsetMs;
 
@@ -84,11 +85,10 @@ public final class MeterMirror {
   /** As {@link ViewMirror#poll}. It also blocks in the archive. */
   public long poll(long nowMs) {
     try {
-      if (nowMs >= nextLookMs) {
-        nextLookMs = nowMs + LOOK_INTERVAL_MS;
+      if (looks.begins(nowMs)) {
         look(nowMs);
       }
-      long dueMs = Math.min(nextLookMs, fill(nowMs));
+      long dueMs = Math.min(looks.dueMs(), fill(nowMs));
       return updater == null ? dueMs : Math.min(dueMs, drive(updater, nowMs));
     } catch (MeterUpdater.Fenced e) {
       events.fenced();
@@ -101,7 +101,8 @@ public final class MeterMirror {
       recordProblem(e);
     }
     updater = null;
-    return nextLookMs;
+    looks.setDue(nowMs + LOOK_INTERVAL_MS);
+    return looks.dueMs();
   }
 
   private void look(long nowMs) {

@@ -12,6 +12,7 @@ import quarry.meta.follow.History;
 import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.SourceReader;
 import quarry.meta.ledgerview.mirror.Backlog;
+import quarry.meta.ledgerview.mirror.Chore;
 import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.Pacing;
 import quarry.meta.protocol.ClockDoubt;
@@ -88,7 +89,7 @@ final class MeterUpdater {
 
   private final Backlog backlog;
   private long currentAtMs;
-  private long nextCommitMs = Long.MIN_VALUE;
+  private final Chore commits;
 
   MeterUpdater(
       SourceReader source,
@@ -106,6 +107,7 @@ final class MeterUpdater {
     this.source = source;
     this.store = store;
     this.pacing = options.pacing();
+    this.commits = new Chore(pacing.batchMs(), 0);
     this.events = events;
     this.meter =
         new Meter(stored, Objects.requireNonNullElse(options.length(), stored.state().length()));
@@ -209,6 +211,7 @@ final class MeterUpdater {
    * @throws TotalsCheck.Mismatch if the meter is wrong
    */
   long advance(long nowMs, long wallMs) throws Fenced {
+    boolean isCommitDue = commits.isDue(nowMs);
     if (settings != null) {
       if (!settings.isDone()) {
         return Long.MAX_VALUE;
@@ -236,9 +239,12 @@ final class MeterUpdater {
     }
     boolean isAwaited =
         isBehindReset || (closedComplete + closedIncomplete > 0 && feed.isCaughtUp());
-    long commitMs = awaitsComparison(nowMs) ? comparisonDueMs : isAwaited ? nowMs : nextCommitMs;
+    long commitMs =
+        awaitsComparison(nowMs)
+            ? comparisonDueMs
+            : isAwaited || isCommitDue ? nowMs : commits.dueMs();
     if (uncommitted && nowMs >= commitMs) {
-      nextCommitMs = nowMs + pacing.batchMs();
+      commits.begin(nowMs);
       flush(wallMs);
       return nowMs;
     }

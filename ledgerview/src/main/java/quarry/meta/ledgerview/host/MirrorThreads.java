@@ -22,6 +22,8 @@ import quarry.meta.follow.WallClock;
 import quarry.meta.ledgerview.billing.MeterMirror;
 import quarry.meta.ledgerview.billing.MeterOptions;
 import quarry.meta.ledgerview.billing.PeriodUsage;
+import quarry.meta.ledgerview.mirror.LogTail;
+import quarry.meta.ledgerview.mirror.PageSpool;
 import quarry.meta.ledgerview.mirror.SharedChanges;
 import quarry.meta.ledgerview.mirror.SharedScans;
 import quarry.meta.ledgerview.mirror.ViewMirror;
@@ -32,7 +34,10 @@ import quarry.meta.ledgerview.view.BucketUsage;
 import quarry.meta.ledgerview.view.View;
 import quarry.meta.remote.Location;
 
-/** Runs each view's mirror on a thread of its own, and with {@code bucket_usage} the meter's. */
+/**
+ * Gives a thread to the log's tail, to each view's mirror, and with {@code bucket_usage} to the
+ * meter's.
+ */
 public final class MirrorThreads {
   @FunctionalInterface
   private interface Loop {
@@ -56,11 +61,16 @@ public final class MirrorThreads {
       Database database,
       MirrorMetrics metrics)
       throws InterruptedException, ExecutionException {
-    try (ExecutorService threads =
-        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("view-", 1).factory())) {
-      Source shared = new SharedScans(new SharedChanges(source), MirrorThreads::nowMs);
+    try (PageSpool spool = new PageSpool(scratch, PageSpool.MAX_BYTES);
+        ExecutorService threads =
+            Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("view-", 1).factory())) {
+      SharedChanges changes = new SharedChanges(source, spool);
+      Source shared = new SharedScans(changes, MirrorThreads::nowMs);
       ParsedPages parsed = new ParsedPages();
       List<CompletableFuture<?>> running = new ArrayList<>();
+      Semaphore pages = new Semaphore(0);
+      LogTail tail = new LogTail(new SourceReader(shared, pages::release, parsed));
+      running.add(start(tail::poll, pages, threads));
       for (View view : views) {
         Semaphore replies = new Semaphore(0);
         ViewMirror mirror =
@@ -71,7 +81,7 @@ public final class MirrorThreads {
                 database.pacing(view.table()),
                 scratch,
                 InstantSource.system(),
-                new ViewReporter(view.table().name(), metrics));
+                new ViewReporter(view.table().name(), metrics, changes.newHold()));
         running.add(start(mirror::poll, replies, threads));
       }
       if (views.stream().anyMatch(BucketUsage.class::isInstance)) {
@@ -83,7 +93,7 @@ public final class MirrorThreads {
                 billing,
                 InstantSource.system(),
                 new WallClock(InstantSource.system()),
-                new ViewReporter(PeriodUsage.VIEW, metrics));
+                new ViewReporter(PeriodUsage.VIEW, metrics, changes.newHold()));
         running.add(start(mirror::poll, replies, threads));
         threads.execute(() -> untilInterrupted(() -> watchPeriods(database, metrics)));
         threads.execute(() -> untilInterrupted(() -> PeriodAudit.repeat(database)));

@@ -1,6 +1,7 @@
 package quarry.meta.ledgerview.host;
 
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.client.QuarryException;
@@ -9,7 +10,7 @@ import quarry.meta.ledgerview.mirror.Generation;
 import quarry.meta.ledgerview.mirror.ViewState;
 import quarry.meta.ledgerview.sql.jdbc.DatabaseException;
 
-/** Turns one view's events into log lines and metrics. */
+/** Turns one view's events into log lines, metrics, and its hold on the log. */
 final class ViewReporter implements MeterEvents {
   private static final Logger LOG = LoggerFactory.getLogger("ledgerview");
 
@@ -18,10 +19,12 @@ final class ViewReporter implements MeterEvents {
 
   private final String view;
   private final MirrorMetrics metrics;
+  private final LongConsumer hold;
   private ViewState state = ViewState.EMPTY;
   private long warnedAtNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
 
-  ViewReporter(String view, MirrorMetrics metrics) {
+  ViewReporter(String view, MirrorMetrics metrics, LongConsumer hold) {
+    this.hold = hold;
     this.view = view;
     this.metrics = metrics;
   }
@@ -29,12 +32,14 @@ final class ViewReporter implements MeterEvents {
   @Override
   public void loaded(ViewState loaded) {
     state = loaded;
+    hold.accept(state.neededAfterIndex());
     metrics.loaded(view, loaded);
   }
 
   @Override
   public void committed(Generation before, Generation after, int changes, long oldestEntryMs) {
     state = state.after(after);
+    hold.accept(state.neededAfterIndex());
     metrics.advanced(view, state);
     if (before.published() && changes > 0) {
       metrics.committed(view, changes, System.currentTimeMillis() - oldestEntryMs);

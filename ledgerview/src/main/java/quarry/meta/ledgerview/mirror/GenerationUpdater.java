@@ -21,6 +21,7 @@ final class GenerationUpdater {
   private static final int BUILD_STEPS = 16;
 
   private final Pacing pacing;
+  private final BatchLimit limit;
   private final PendingBatch pending;
   private final Backlog backlog;
 
@@ -33,6 +34,10 @@ final class GenerationUpdater {
   private boolean uncommitted;
   private long batchStartMs;
 
+  // The size is -1 unless a batch was taken since the last advance.
+  private int takenSize = -1;
+  private long advancedAtMs;
+
   /**
    * Goes on from what is stored.
    *
@@ -41,7 +46,8 @@ final class GenerationUpdater {
   GenerationUpdater(
       View view, SourceReader source, Pacing pacing, Generation committed, @Nullable Path scratch) {
     this.pacing = pacing;
-    this.pending = new PendingBatch(view, pacing.batchRows());
+    this.limit = new BatchLimit(pacing);
+    this.pending = new PendingBatch(view, limit);
     this.committed = committed;
     this.log = new LogFollower(source, committed.index(), committed.history());
     this.currentAtMs = committed.freshness().currentAtMs();
@@ -73,6 +79,11 @@ final class GenerationUpdater {
    * @throws QuarryException if a read failed; the updater is intact and may be called again
    */
   long advance(long nowMs, long wallMs) {
+    if (takenSize >= 0) {
+      limit.committed(takenSize, nowMs - advancedAtMs);
+      takenSize = -1;
+    }
+    advancedAtMs = nowMs;
     return build != null ? advance(build, nowMs, wallMs) : follow(nowMs, wallMs);
   }
 
@@ -99,6 +110,7 @@ final class GenerationUpdater {
             build == null ? null : build.progress(),
             backlog.freshness(log.index(), log.sourceIndex(), currentAtMs, wallMs));
     uncommitted = false;
+    takenSize = pending.size();
     return pending.take(before, committed);
   }
 

@@ -12,13 +12,13 @@ final class PendingBatch {
       Generation before, Generation next, List<ViewRow> rows, long oldestEntryMs, int changes) {}
 
   private final RowChanges rows;
-  private final int maxRows;
+  private final BatchLimit limit;
   private long oldestEntryMs;
   private int changes;
 
-  PendingBatch(View view, int maxRows) {
+  PendingBatch(View view, BatchLimit limit) {
     this.rows = new RowChanges(view);
-    this.maxRows = maxRows;
+    this.limit = limit;
   }
 
   void add(ScanPage page) {
@@ -31,7 +31,11 @@ final class PendingBatch {
   }
 
   boolean isFull() {
-    return rows.size() >= maxRows;
+    return size() >= limit.rows();
+  }
+
+  int size() {
+    return rows.size();
   }
 
   Batch take(Generation before, Generation next) {

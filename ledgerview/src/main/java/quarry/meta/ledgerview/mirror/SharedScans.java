@@ -45,18 +45,24 @@ public final class SharedScans implements Source {
   }
 
   @Override
-  public synchronized CompletableFuture<Reply> send(Request request) {
+  public CompletableFuture<Reply> send(Request request) {
+    dropOld();
+    // Outside the lock, since a read of changes may wait for a disk.
+    return request.hasScan() || request.hasOpenPin() ? share(request) : source.send(request);
+  }
+
+  private synchronized void dropOld() {
     long nowMs = clockMs.getAsLong();
     while (recent.size() >= MAX_PAGES
         || (!recent.isEmpty() && nowMs - recent.firstEntry().getValue().sentAtMs > MAX_AGE_MS)) {
       recent.pollFirstEntry();
     }
-    if (!request.hasScan() && !request.hasOpenPin()) {
-      return source.send(request);
-    }
+  }
+
+  private synchronized CompletableFuture<Reply> share(Request request) {
     Kept kept = recent.get(request);
     if (kept == null || kept.hasFailed()) {
-      kept = new Kept(source.send(request), nowMs);
+      kept = new Kept(source.send(request), clockMs.getAsLong());
       recent.putLast(request, kept);
     }
     return kept.reply;

@@ -53,8 +53,9 @@ public final class ViewMirror {
   /** Added to the wall clock, it gives the store's, so that no mirror's clock shows in a status. */
   private long storeClockOffsetMs;
 
-  private long nextReloadMs = Long.MIN_VALUE;
-  private long nextDeleteMs = Long.MAX_VALUE;
+  private final Chore reloads = Chore.check(RELOAD_MS);
+  private final Chore deletions = new Chore(DELETE_INTERVAL_MS, 1);
+  private boolean hasRetired;
 
   /** From when a build has lost the log, until the view has caught up. */
   private boolean defersChanges;
@@ -92,8 +93,7 @@ public final class ViewMirror {
    */
   public long poll(long nowMs) {
     try {
-      if (nowMs >= nextReloadMs) {
-        nextReloadMs = nowMs + RELOAD_MS;
+      if (reloads.begins(nowMs)) {
         reload(nowMs);
       }
       // The old generation stands still at the end of a build, so that the new one can reach it.
@@ -101,16 +101,18 @@ public final class ViewMirror {
       boolean handingOver = builder != null ? !builder.isBuilding() : awaitsOthersBuild;
       long dueMs = handingOver ? Long.MAX_VALUE : drive(published, nowMs);
       dueMs = Math.min(dueMs, drive(building, nowMs));
-      if (nowMs >= nextDeleteMs) {
-        nextDeleteMs = deleteRetired() ? nowMs + DELETE_INTERVAL_MS : Long.MAX_VALUE;
+      if (deletions.isDue(nowMs) && hasRetired) {
+        deletions.begin(nowMs);
+        hasRetired = deleteRetired();
+        return nowMs;
       }
-      return Math.min(dueMs, Math.min(nextReloadMs, nextDeleteMs));
+      return Math.min(Math.min(dueMs, reloads.dueMs()), hasRetired ? deletions.dueMs() : dueMs);
     } catch (WrongDatabaseException e) {
       throw e;
     } catch (RuntimeException e) {
       events.failed(e);
       forgetUntil(nowMs + RELOAD_MS);
-      return nextReloadMs;
+      return reloads.dueMs();
     }
   }
 
@@ -140,7 +142,7 @@ public final class ViewMirror {
     hasBuild = state.building() != null;
     isOvertaken &= hasBuild;
     awaitsOthersBuild = state.isHandingOver();
-    nextDeleteMs = state.hasRetired() ? nowMs : Long.MAX_VALUE;
+    hasRetired = state.hasRetired();
   }
 
   private boolean startBuildIfNeeded(ViewState state, long nowMs) {
@@ -195,7 +197,7 @@ public final class ViewMirror {
     } else {
       defersChanges = true;
       startBuild(stored.definition(), "the changes that its last build deferred are lost");
-      nextReloadMs = nowMs;
+      reloads.setDue(nowMs);
     }
   }
 
@@ -231,6 +233,7 @@ public final class ViewMirror {
       }
       if (batch != null) {
         commit(slot, batch, nowMs);
+        return nowMs;
       }
       return dueMs;
     } catch (WrongDatabaseException e) {
@@ -251,7 +254,8 @@ public final class ViewMirror {
         slot.drop();
       }
       recordProblem(updater.committed(), e);
-      return nextReloadMs;
+      reloads.setDue(nowMs + RELOAD_MS);
+      return reloads.dueMs();
     }
   }
 
@@ -286,7 +290,7 @@ public final class ViewMirror {
       events.fenced();
       isOvertaken |= next.published() && !before.published();
       slot.standBy(before, nowMs);
-      nextReloadMs = Math.min(nextReloadMs, nowMs + RETRY_MS);
+      reloads.setDue(nowMs + RETRY_MS);
       return;
     }
     slot.setUnconfirmed(null);
@@ -306,7 +310,7 @@ public final class ViewMirror {
   private void replace(Slot slot, Generation stuck, String reason, long nowMs) {
     if (stuck.standsWith(store.load(source.clusterId()).newest())) {
       startBuild(stuck.definition(), reason);
-      nextReloadMs = nowMs;
+      reloads.setDue(nowMs);
     }
     slot.retryAtMs = nowMs + RELOAD_MS;
   }
@@ -319,7 +323,7 @@ public final class ViewMirror {
   private void forgetUntil(long reloadMs) {
     published.doubt();
     building.doubt();
-    nextDeleteMs = Long.MAX_VALUE;
-    nextReloadMs = reloadMs;
+    hasRetired = false;
+    reloads.setDue(reloadMs);
   }
 }

@@ -33,6 +33,12 @@ public record ViewState(
     return building != null ? building : published;
   }
 
+  /** A mirror that goes on from here needs the entries after this index. 0 if it cannot tell. */
+  public long neededAfterIndex() {
+    Generation newest = newest();
+    return newest == null ? 0 : newest.index();
+  }
+
   /** The generation, or null if its rows may be wrong and so must not be moved on. */
   @Nullable Generation ifSound(@Nullable Generation generation) {
     boolean unsound =

@@ -123,6 +123,27 @@ final class Schema {
     return sql.tables().contains("ledgerview_definitions");
   }
 
+  /**
+   * Whether {@link #claim} has nothing to do or to refuse. Mirrors ask this every second, so it
+   * takes few round trips.
+   */
+  boolean isClaimedBy(String clusterId) throws SQLException {
+    List<String> needed =
+        List.of(
+            META,
+            "ledgerview_definitions",
+            "ledgerview_periods",
+            BillingSchema.RESETS,
+            BillingSchema.DOUBTS);
+    return sql.tables().containsAll(needed)
+        && sql.query(
+                "SELECT format, cluster_id FROM ledgerview_meta",
+                row -> row.getLong(1) == FORMAT && clusterId.equals(row.getString(2)))
+            .equals(List.of(true))
+        && sql.dialect().tablesWithoutKeys(sql.connection()).isEmpty()
+        && sql.columns("ledgerview_periods").contains("marks_checksum");
+  }
+
   /** Creates the tables for this cluster if there are none, and refuses another cluster's. */
   void claim(String clusterId) throws SQLException {
     if (!exists()) {

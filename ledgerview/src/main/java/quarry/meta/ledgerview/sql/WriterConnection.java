@@ -76,7 +76,10 @@ final class WriterConnection implements AutoCloseable {
    */
   void claim(Sql sql, String clusterId) throws SQLException {
     Schema schema = new Schema(sql);
-    if (schema.exists()) {
+    if (schema.isClaimedBy(clusterId)) {
+      hadTables = true;
+      return;
+    } else if (schema.exists()) {
       hadTables = true;
     } else if (hadTables) {
       throw new IllegalStateException(

@@ -2,6 +2,7 @@ package quarry.meta.ledgerview.mirror;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -38,7 +39,8 @@ class SharedChangesTest {
                   sent.add(new CompletableFuture<>());
                   return sent.getLast();
                 }
-              }));
+              },
+              new PageSpool(Path.of("unused"), 0)));
 
   @Test
   void viewsThatAskTogetherShareOneRequestAndAFailureIsNotKept() {
@@ -72,6 +74,30 @@ class SharedChangesTest {
 
     assertThat(views.resume(7, 123).isDone()).isFalse();
     assertThat(sent).hasSize(2);
+  }
+
+  @Test
+  void unlessAKeptPageHasThatHashAndHistory() {
+    views.changes(5, 31 * 5);
+    sent.getLast().complete(page(9));
+
+    assertThat(views.resume(5, 31 * 5).get().body().getLastIndex()).isEqualTo(9);
+    assertThat(views.resume(5, 123).isDone()).isFalse();
+    assertThat(views.in(new History(77, 0)).resume(5, 31 * 5).isDone()).isFalse();
+    assertThat(views.includingDetached().resume(5, 31 * 5).isDone()).isFalse();
+  }
+
+  @Test
+  void pagesAreJoinedAsFarAsANodeHasCheckedEachLink() {
+    for (long after = 5; after < 10; after++) {
+      views.changes(after, after == 8 ? 0 : 31 * after);
+      sent.getLast().complete(page(after + 1));
+    }
+
+    ChangePage joined = views.changes(5, 31 * 5).get().body();
+    assertThat(joined.getEntriesList()).map(ChangeEntry::getIndex).containsExactly(6L, 7L, 8L);
+    assertThat(joined.getLastIndex()).isEqualTo(8);
+    assertThat(joined.getCursor().getHash()).isEqualTo(31 * 8);
   }
 
   @Test

@@ -100,8 +100,8 @@ public final class SourceReader {
   }
 
   /**
-   * The first page after a stored position. The cluster itself answers, at once, and fails the call
-   * with WRONG_CLUSTER if its log has another hash at the index.
+   * The first page after a stored position. It is answered at once, and fails with WRONG_CLUSTER if
+   * the cluster's log has another hash at the index.
    */
   public Call<ChangePage> resume(long afterIndex, long afterHash) {
     return changes(afterIndex, afterHash, 0);
@@ -204,6 +204,11 @@ public final class SourceReader {
   public long freshIndex() {
     Request.Builder request = Request.newBuilder().setReadIndex(ReadIndex.getDefaultInstance());
     return call(request, ReadIndex.parser()).get().index();
+  }
+
+  /** Asks how far some replica has got, which costs the leader nothing. */
+  public Call<ReadIndex> recentIndex() {
+    return call(stale(0).setReadIndex(ReadIndex.getDefaultInstance()), ReadIndex.parser());
   }
 
   private static Request.Builder stale(long minIndex) {
