@@ -82,10 +82,14 @@ def python(name: str, tests: str) -> Job:
 
 def fault_run(name: str, options: str, *needs: str) -> Job:
     # The seed follows from the commit, so that a second try meets the same faults.
+    # Only the end of a failed job's output may be seen, so the mirror's log and the verdict come last.
     seed = int(subprocess.check_output(["git", "rev-parse", "--short=8", "HEAD"]), 16)
     script = rf"""export QUARRY_META_NO_BUILD=1
-.ci/offline ./quarry-meta faults run --dir /tmp/run --seed {seed} {options} && exit
-find /tmp/run -name '*.log' -not -path '*/data/*' -exec grep -Iq . {{}} \; -exec tail -vn20 {{}} \;
+.ci/offline ./quarry-meta faults run --dir /tmp/run --seed {seed} {options} | tee /tmp/run.out && exit
+find /tmp/run -name '*.log' -not -path '*/data/*' -not -path '*/ledgerview/*' \
+    -exec grep -Iq . {{}} \; -exec tail -vn20 {{}} \;
+tail -vn40 /tmp/run/ledgerview/output.log || true
+grep -A5 -E 'VIOLATIONS|^FAILED' /tmp/run.out || true
 echo 'The fault run failed, with the seed {seed}'
 exit 1"""
     return Job(f"faults/{name}", "faults", script, ("build", *needs), exclusive=True)

@@ -76,13 +76,16 @@ final class ViewReader implements Actor, AutoCloseable {
     sample(Keyspace.any(tables, random), Keyspace.any(keyspaces, random).folder(random));
   }
 
-  /** Samples every view of every bucket, and returns the lowest index. */
-  synchronized long sampleAll() {
-    return keyspaces.stream()
-        .flatMap(keyspace -> keyspace.folders.stream().limit(keyspace.buckets.size()))
-        .flatMapToLong(folder -> tables.stream().mapToLong(table -> sample(table, folder)))
-        .min()
-        .orElseThrow();
+  /** Samples every view of every bucket, and returns each view's lowest index by its name. */
+  synchronized Map<String, Long> sampleAll() {
+    Map<String, Long> lowest = new TreeMap<>();
+    for (Keyspace keyspace : keyspaces) {
+      for (Keyspace.Folder folder :
+          keyspace.folders.stream().limit(keyspace.buckets.size()).toList()) {
+        tables.forEach(table -> lowest.merge(table.view, sample(table, folder), Math::min));
+      }
+    }
+    return lowest;
   }
 
   @Override

@@ -288,8 +288,17 @@ public final class Workload implements AutoCloseable {
     if (!witness.await(index)) {
       late.add("the change stream is short of index " + index);
     }
-    if (views != null && views.sampleAll() < index) {
-      late.add("Ledgerview is short of index " + index);
+    if (views != null) {
+      views
+          .sampleAll()
+          .forEach(
+              (view, reached) -> {
+                if (reached < index) {
+                  late.add(
+                      "Ledgerview's %s is at %d, short of index %d"
+                          .formatted(view, reached, index));
+                }
+              });
     }
     if (auditor != null && !auditor.hasReached(index)) {
       late.add("the archive is short of index " + index);
