@@ -83,6 +83,6 @@ It also repairs corrupt pages, whose periods are incomplete or missing until `re
 
 A mirror leaves a view alone if it has an earlier definition, or if another mirror maintains the view. `ledgerview rebuild VIEW` with the wanted options overrides that.
 
-To remove a view, stop its mirror, drop its SQL view and `ledgerview_rows_NAME`, and delete its rows from `ledgerview_generations` and `ledgerview_definitions`.
+To remove a view, stop its mirror, drop its SQL view and `ledgerview_rows_NAME`, and delete its rows from `ledgerview_generations` and `ledgerview_definitions`, where one is called `NAME (newest)`.
 
 To prune old periods, delete their numbers from `ledgerview_period_rows`, `ledgerview_period_owners` and `ledgerview_periods`. Always keep the newest.

@@ -1,7 +1,7 @@
 # A lost catalog changes the prefix depth
 
 - **Kind:** other
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** independent model-run testing of the repair of corrupt pages
 - **Cases:** testing/cases/evidence/lost-catalog-changes-the-prefix-depth
 
@@ -11,21 +11,20 @@ After the repair of a corrupt catalog, a mirror without `--prefix-depth` built `
 
 ## Cause
 
-Only the catalog holds the definition. Its stand-in row has an empty one, with which the repair started a build that no mirror could parse.
+Only the catalog held the definition. Its stand-in row has an empty one, with which the repair started a build that no mirror could parse.
 
 ## Fix
 
-No build starts from a stand-in, in `adopt` either. A mirror without the option takes the greatest depth in the newest rows.
-Having the repair store that depth was rejected on paper: a running mirror with a greater one would take it for a redefinition, and leave the view alone.
+No build starts from a stand-in, in `adopt` either. `ledgerview_definitions` has a copy of each view's newest definition, under the name `NAME (newest)`, which earlier releases ignore.
+Each build writes it, and each load puts it back if it is missing or differs. A mirror without the option takes its depth from there.
+
+If the copy is lost together with the catalog, the mirror takes the greatest depth in the newest rows. That was the whole of the first fix, and gave too low a depth if no key was that deep, or if the rows were lost too.
+Having the repair store a depth was rejected on paper: a running mirror with a greater one would take it for a redefinition, and leave the view alone.
 
 ## Tests
 
-`CorruptFileTest.theStoredDepthOutlivesTheCatalog` and `aViewThatLostItsRowsWithTheCatalogIsBuiltAgain`.
+In `CorruptFileTest`: `andKeepsItsDepth`, which failed before the copy, `theStoredDepthOutlivesTheCatalog`, `withoutTheDefinitionsCopyTheRowsTellTheDepth` and `aViewThatLostItsRowsWithTheCatalogIsBuiltAgain`.
 
 ## Cost
 
-One query before the view's first build.
-
-## What remains
-
-The depth comes out lower if no key was that deep, or if the rows are lost too. `view_progress` shows the definition, and the rows are right for it. An exact fix needs a second copy of the definition, which was not tried. `andKeepsItsDepth` is expected to fail.
+One more query in each load of a view that has settings.

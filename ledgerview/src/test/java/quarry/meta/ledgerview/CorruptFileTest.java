@@ -189,11 +189,13 @@ class CorruptFileTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/lost-catalog-changes-the-prefix-depth.md",
-      withExceptions = AssertionError.class)
   void andKeepsItsDepth() throws Exception {
     assertThat(depthsAfterLosing("generations", "rows_prefix_usage")).contains("2");
+  }
+
+  @Test
+  void withoutTheDefinitionsCopyTheRowsTellTheDepth() throws Exception {
+    assertThat(depthsAfterLosing("generations", "definitions")).containsExactly("1", "2");
   }
 
   private List<String> depthsAfterLosing(String... tables) throws Exception {

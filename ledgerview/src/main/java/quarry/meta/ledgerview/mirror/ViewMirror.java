@@ -148,7 +148,10 @@ public final class ViewMirror {
   private boolean startBuildIfNeeded(ViewState state, long nowMs) {
     Generation newest = state.newest();
     if (newest == null) {
-      View first = view instanceof AdaptableView open ? open.fitting(store::highest) : view;
+      View first =
+          view instanceof AdaptableView open
+              ? open.fitting(store.copiedDefinition(), store::highest)
+              : view;
       startBuild(first.definition(), "the view is new");
     } else if (isOurs(newest)) {
       redefinition.settle();

@@ -20,6 +20,11 @@ public interface ViewStore {
   /** Whether a generation had this definition when a later one was started. */
   boolean hasHad(String definition);
 
+  /** The newest definition that the view had, if that has outlived the catalog, or else empty. */
+  default String copiedDefinition() {
+    return "";
+  }
+
   /** A column's highest number in the newest rows, which may have outlived the catalog, or 0. */
   default long highest(String column) {
     return 0;

@@ -94,6 +94,9 @@ final class SqlViewStore implements ViewStore {
     ViewState state = Catalog.state(catalog.generations(true), sql.nowMs());
     String misfit = rows.misfit(sql);
     Generation newest = state.newest();
+    if (newest != null) {
+      catalog.copyDefinition(newest.definition());
+    }
     if (misfit != null && newest != null && state.isIdle() && !misfit.equals(state.problem())) {
       catalog.setProblem(newest.number(), misfit);
     }
@@ -149,6 +152,11 @@ final class SqlViewStore implements ViewStore {
   @Override
   public boolean hasHad(String definition) {
     return own.transact(sql -> new Catalog(sql, view).hasHad(definition));
+  }
+
+  @Override
+  public String copiedDefinition() {
+    return own.transact(sql -> new Catalog(sql, view).copiedDefinition());
   }
 
   @Override

@@ -10,8 +10,13 @@ public interface AdaptableView extends View {
   /** The view that has this {@link #definition}. */
   View as(String definition);
 
-  /** The view for rows whose definition is unknown, by each column's highest number, or 0. */
-  View fitting(ToLongFunction<String> highest);
+  /**
+   * The view for a database whose catalog does not have it, or has lost it.
+   *
+   * @param copied a copy of its definition, which may be empty or damaged
+   * @param highest each column's highest number in the rows that are left, or 0
+   */
+  View fitting(String copied, ToLongFunction<String> highest);
 
   /** The form of {@code view} that comes nearest to a stored definition. */
   static View adapt(View view, String definition) {

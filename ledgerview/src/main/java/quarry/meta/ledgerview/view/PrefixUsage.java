@@ -77,7 +77,12 @@ public final class PrefixUsage implements View {
     }
 
     @Override
-    public View fitting(ToLongFunction<String> highest) {
+    public View fitting(String copied, ToLongFunction<String> highest) {
+      for (int depth = 1; depth <= MAX_DEPTH; depth++) {
+        if ((DEPTH_SETTING + depth).equals(copied)) {
+          return new PrefixUsage(depth);
+        }
+      }
       return new PrefixUsage(Math.clamp(highest.applyAsLong("depth"), first.maxDepth, MAX_DEPTH));
     }
 

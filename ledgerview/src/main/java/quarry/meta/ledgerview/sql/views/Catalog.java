@@ -23,6 +23,9 @@ public final class Catalog {
   /** The value of {@code damaged} while the table has a corrupt page, and must be truncated. */
   private static final int CORRUPT = 2;
 
+  /** No view's name has a space. */
+  private static final String COPY_SUFFIX = " (newest)";
+
   private final Sql sql;
   private final String view;
 
@@ -102,6 +105,25 @@ public final class Catalog {
         ScanProgress.START.encodeUnread(),
         new Checksum(0).value(),
         view);
+    copyDefinition(definition);
+  }
+
+  /** Keeps the newest generation's definition in a second table, where it outlives this one. */
+  public void copyDefinition(String definition) throws SQLException {
+    if (!definition.isEmpty() && !definition.equals(copiedDefinition())) {
+      sql.update("DELETE FROM ledgerview_definitions WHERE view_name = ?", view + COPY_SUFFIX);
+      sql.update(
+          "INSERT INTO ledgerview_definitions VALUES (?, ?) ON CONFLICT DO NOTHING",
+          view + COPY_SUFFIX,
+          definition);
+    }
+  }
+
+  /** Empty if there is none. */
+  public String copiedDefinition() throws SQLException {
+    String query = "SELECT definition FROM ledgerview_definitions WHERE view_name = ?";
+    List<String> copies = sql.query(query, row -> row.getString(1), view + COPY_SUFFIX);
+    return copies.size() == 1 ? copies.getFirst() : "";
   }
 
   /** Retires the view's rows, which are of another log, and starts a build from this one. */
