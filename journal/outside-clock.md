@@ -20,12 +20,14 @@ Only the last was built, so there are no measurements of the others.
 `WitnessedTime` has the invariant: a time is confirmed if the clock agreed at or after it, and nothing disputed the log between the agreements on either side. The mirror and the archiver share it, and `WallClock`.
 
 - **Agreeing.** An entry that is new since the last comparison was logged between the two, and must be within 5 s of both. A single reading would not do: a log that is a minute ahead agrees just after a minute's outage.
-- **Ahead** is certain from any entry, however late it is read.
+- **Ahead** is certain from one reading, however late it is.
 - **Behind** looks like a late entry. It counts only after the log's time has advanced evenly for 3 s, at over 7 s behind.
 - **A step** may end an error of any age. If the reader had not agreed within the 10 s before it, everything since its last agreement is disputed, even if `reset-time` confirms the step.
 - **A dispute never marks for good,** since the reader's clock may be the wrong one. `ledgerview confirm-clocks` ends it. `reset-time` does not: an operator who confirms a wrong clock is one of the faults to be caught.
 
 Expiry can later run the same two classes on listeners, and log the result. Nothing here rules that out.
+
+A reader that compares only when it has caught up [misses a drift while it is slow](bugs/slow-reader-misses-a-drift.md), so a thread of its own compares too.
 
 ## What it cannot do
 

@@ -12,7 +12,7 @@ record AgreeingClock(long millis) implements OutsideClock {
   }
 
   @Override
-  public WitnessedTime compare(WitnessedTime known, long lastEntryMs) {
+  public WitnessedTime compare(WitnessedTime known, long lastIndex, long lastEntryMs) {
     return known.agreedAt(lastEntryMs);
   }
 

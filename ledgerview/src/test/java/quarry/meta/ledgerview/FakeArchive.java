@@ -37,9 +37,7 @@ final class FakeArchive implements LogArchive {
 
   @Override
   public @Nullable ChangePage pageAfter(long index, History history) {
-    if (unreadable) {
-      throw new UncheckedIOException(new IOException("the archive's disk is gone"));
-    }
+    requireReadable();
     long reach = Math.min(index < gapTo ? gapFrom : cluster.head(), endIndex);
     if (index >= reach) {
       return null;
@@ -66,6 +64,13 @@ final class FakeArchive implements LogArchive {
 
   @Override
   public List<WitnessedTime.Dispute> disputes() {
+    requireReadable();
     return disputes;
+  }
+
+  private void requireReadable() {
+    if (unreadable) {
+      throw new UncheckedIOException(new IOException("the archive's disk is gone"));
+    }
   }
 }

@@ -336,6 +336,9 @@ final class FakeCluster implements Source {
     }
     long seen = Math.max(request.getMinIndex(), request.getReadChanges().getAfterIndex());
     long applied = Math.max(seen, head() - random.nextInt(maxLag + 1));
+    if (request.hasReadIndex()) {
+      return Replies.ok(applied);
+    }
     if (request.hasOpenPin()) {
       // A pin of one range asks only for the settings or the count.
       scansFromStart += request.getOpenPin().getRanges() > 1 ? 1 : 0;

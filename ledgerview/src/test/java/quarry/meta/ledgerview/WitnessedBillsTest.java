@@ -16,8 +16,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import quarry.meta.follow.ClockWatch;
 import quarry.meta.follow.WallClock;
 import quarry.meta.follow.WitnessedTime.Dispute;
 import quarry.meta.ledgerview.FakeCluster.Op;
@@ -43,6 +45,10 @@ class WitnessedBillsTest {
   private Random random = new Random(1);
   private @Nullable MirrorProcess mirror;
   private @Nullable FakeArchive archive;
+  private ClockWatch watch;
+
+  /** While it is, only the mirror's watch runs. */
+  private boolean isInDatabase;
 
   private long trueMs = FakeCluster.START_MS;
   private long logMs;
@@ -100,6 +106,70 @@ class WitnessedBillsTest {
       assertThat(misdated).isNotEmpty();
       assertThat(requireNonNull(mirror).warnings).anyMatch(line -> line.contains("archiver's"));
       assertThat(checkExact()).contains(startOf(trueMs) - PERIOD_MS);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andUntilItCanReadTheArchiveThatTimeIsProvisional(boolean drifts) throws Exception {
+    try (Rig _ = open(Engine.SQLITE)) {
+      stopMirror();
+      long fromMs = trueMs;
+      run(60, drifts ? 400 : 0);
+      run(60, drifts ? -400 : 0);
+      archive = new FakeArchive(cluster);
+      if (drifts) {
+        archive.disputes.add(new Dispute(fromMs + 12_000, trueMs - 12_000));
+      }
+      archive.unreadable = true;
+      startMirror();
+      run(65, 0);
+      long missedMs = startOf(fromMs + 60_000);
+      assertThat(checkExact()).contains(startOf(trueMs) - PERIOD_MS).doesNotContain(missedMs);
+
+      archive.unreadable = false;
+      run(15, 0);
+      assertThat(checkExact().contains(missedMs)).isEqualTo(!drifts);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, false", "-400, false", "400, true", "-400, true"})
+  void aMirrorThatWaitsForItsDatabaseConfirmsNoDrift(long driftMs, boolean diesBehind)
+      throws Exception {
+    try (Rig _ = open(Engine.SQLITE)) {
+      isInDatabase = true;
+      run(400, 0);
+      long rightMs = startOf(trueMs) - PERIOD_MS;
+      run(60, driftMs);
+      run(60, -driftMs);
+      run(45, 0);
+      isInDatabase = false;
+      if (diesBehind) {
+        rig.pollEvery(250, 4, requireNonNull(mirror));
+        assertThat(checkExact())
+            .as("it has committed, short of the drift")
+            .hasSizeGreaterThan(2)
+            .doesNotContain(rightMs);
+        stopMirror();
+        startMirror();
+      }
+      run(90, 0);
+
+      assertThat(misdated).isNotEmpty();
+      assertThat(checkExact()).contains(rightMs, startOf(trueMs) - PERIOD_MS);
+    }
+  }
+
+  @Test
+  void andConfirmsRightClocksThoughEachCommitTakesSevenSeconds() throws Exception {
+    try (Rig _ = open(Engine.SQLITE)) {
+      for (int second = 0; second < 140; second++) {
+        isInDatabase = second % 7 != 0;
+        run(1, 0);
+      }
+
+      assertThat(checkExact()).contains(startOf(trueMs) - 2 * PERIOD_MS);
     }
   }
 
@@ -256,6 +326,7 @@ class WitnessedBillsTest {
   private void startMirror() {
     if (mirror == null) {
       WallClock clock = new WallClock(() -> Instant.ofEpochMilli(trueMs + mirrorErrorMs));
+      watch = new ClockWatch(cluster, clock);
       mirror =
           rig.start(cluster, List.of(new BucketUsage()))
               .withMeter(new PeriodLength(PERIOD_MS), archive, clock);
@@ -282,9 +353,10 @@ class WitnessedBillsTest {
     }
   }
 
-  private void poll() {
+  private void poll() throws InterruptedException {
     if (mirror != null) {
-      rig.pollEvery(250, 4, mirror);
+      watch.look();
+      rig.pollEvery(250, isInDatabase ? 0 : 4, mirror);
     }
   }
 

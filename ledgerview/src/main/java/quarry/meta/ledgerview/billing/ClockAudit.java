@@ -11,10 +11,18 @@ import quarry.meta.protocol.wire.ChangeEntry;
 
 /** Checks the times that the meter reads against the mirror's clock. For one thread. */
 final class ClockAudit {
+  private static final long ARCHIVE_RETRY_MS = 10_000;
+
   private final OutsideClock clock;
   private final @Nullable LogArchive archive;
   private final MeterEvents events;
   private WitnessedTime witnessed;
+
+  /** Time that is disputed only because the archive could not be read. */
+  private @Nullable Dispute unheard;
+
+  /** By the log's time. */
+  private long askedAtMs;
 
   ClockAudit(
       OutsideClock clock, WitnessedTime stored, @Nullable LogArchive archive, MeterEvents events) {
@@ -26,6 +34,14 @@ final class ClockAudit {
 
   WitnessedTime witnessed() {
     return witnessed;
+  }
+
+  WitnessedTime toStore() {
+    return clock.withLaterDisputes(witnessed);
+  }
+
+  void stored() {
+    clock.stored();
   }
 
   long wallMs() {
@@ -54,31 +70,62 @@ final class ClockAudit {
     }
   }
 
-  void onCaughtUp(long lastEntryMs) {
+  /** The meter has applied the entries up to this index. */
+  void onReached(long index) {
+    take(clock.reached(witnessed, index));
+  }
+
+  void onCaughtUp(long lastIndex, long lastEntryMs) {
+    take(clock.compare(witnessed, lastIndex, lastEntryMs));
+  }
+
+  private void take(WitnessedTime found) {
     WitnessedTime before = witnessed;
-    witnessed = clock.compare(before, lastEntryMs);
-    if (witnessed.isDisputed() && !before.isDisputed()) {
-      warn(
-          "the log's time is %s, but this machine's clock shows %s"
-              .formatted(Instant.ofEpochMilli(lastEntryMs), Instant.ofEpochMilli(wallMs())),
-          before.agreedMs());
-    } else if (archive != null && before.isUnwatchedAt(witnessed.agreedMs())) {
-      addArchiversDisputes(archive, before.agreedMs(), witnessed.agreedMs());
+    witnessed = found;
+    if (!before.isDisputed() && !found.disputes().equals(before.disputes())) {
+      warn("the log's time differs from what this machine's clock shows", before.agreedMs());
+    }
+    if (archive == null || found.agreedMs() == before.agreedMs()) {
+      return;
+    }
+    if (before.isUnwatchedAt(found.agreedMs())) {
+      askArchive(archive, new Dispute(before.agreedMs(), found.agreedMs()));
+    } else if (unheard != null && Math.abs(found.agreedMs() - askedAtMs) >= ARCHIVE_RETRY_MS) {
+      askArchive(archive, unheard);
     }
   }
 
-  /** The archiver may have seen an error that began and ended while no mirror ran. */
-  private void addArchiversDisputes(LogArchive from, long sinceMs, long untilMs) {
+  /**
+   * The archiver may have seen an error that began and ended while no mirror ran. Until it can
+   * tell, all of that time is disputed.
+   */
+  private void askArchive(LogArchive from, Dispute unwatched) {
+    askedAtMs = witnessed.agreedMs();
+    List<Dispute> disputes;
     try {
-      for (Dispute seen : from.disputes()) {
-        if (seen.fromMs() < untilMs && seen.toMs() > sinceMs) {
-          long fromMs = Math.max(sinceMs, seen.fromMs());
-          witnessed = witnessed.with(new Dispute(fromMs, Math.min(untilMs, seen.toMs())));
-          warn("the archiver's clock disputed the log's time", fromMs);
-        }
-      }
+      disputes = from.disputes();
     } catch (RuntimeException e) {
-      events.warned("the archive cannot tell what its clock saw meanwhile: " + e.getMessage());
+      if (!unwatched.equals(unheard)) {
+        WitnessedTime before = witnessed;
+        witnessed = before.with(unwatched);
+        // One that joins another dispute cannot be told from it, and waits for an operator too.
+        unheard = witnessed.disputes().size() > before.disputes().size() ? unwatched : null;
+        warn(
+            "the archive cannot tell what its clock saw meanwhile (%s)".formatted(e.getMessage()),
+            unwatched.fromMs());
+      }
+      return;
+    }
+    if (unwatched.equals(unheard)) {
+      witnessed = witnessed.without(unwatched);
+      unheard = null;
+    }
+    for (Dispute seen : disputes) {
+      if (seen.fromMs() < unwatched.toMs() && seen.toMs() > unwatched.fromMs()) {
+        long fromMs = Math.max(unwatched.fromMs(), seen.fromMs());
+        witnessed = witnessed.with(new Dispute(fromMs, Math.min(unwatched.toMs(), seen.toMs())));
+        warn("the archiver's clock disputed the log's time", fromMs);
+      }
     }
   }
 

@@ -113,6 +113,9 @@ public final class MeterMirror {
       clocks.caughtUp(progress.lastEntryMs(), nowMs);
     }
     seen = progress.version();
+    if (updater == null) {
+      outsideClock.goOnFrom(seen.index());
+    }
     if (updater == null && standby.mayWork(seen, nowMs)) {
       PeriodStore.Stored stored = store.load();
       if (stored.damaged()) {

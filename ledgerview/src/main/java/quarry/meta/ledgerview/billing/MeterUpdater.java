@@ -292,10 +292,11 @@ final class MeterUpdater {
             meter.takeChangedPages(),
             steps,
             doubts,
-            audit.witnessed(),
+            audit.toStore(),
             hasHeardUnwatched || !steps.isEmpty() ? unwatched : null,
             gap);
     wrote(store.commit(version, commit), committed.index());
+    audit.stored();
     events.committed(before, committed, changes, oldestEntryMs);
     events.closed(closedComplete, closedIncomplete);
     steps.stream().filter(TimeStep::isReset).forEach(this::reportReset);
@@ -331,6 +332,7 @@ final class MeterUpdater {
         }
         break;
       }
+      audit.onReached(entry.getIndex() - 1);
       // A restart reads the entry that closed the last period again. Its step has been recorded.
       if (held == null && entry.getIndex() > version.index()) {
         timeSteps.beforeEntry(entry.getTimeMs());
@@ -365,7 +367,7 @@ final class MeterUpdater {
       changes += entry.getChangesCount();
     }
     if (uncommitted && feed.isCaughtUp() && state().open() != null && !meter.awaitsTime()) {
-      audit.onCaughtUp(meter.lastEntryMs());
+      audit.onCaughtUp(feed.index(), meter.lastEntryMs());
     }
     return true;
   }

@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
+import quarry.meta.follow.ClockWatch;
 import quarry.meta.follow.ParsedPages;
 import quarry.meta.follow.Source;
 import quarry.meta.follow.SourceReader;
@@ -86,13 +87,15 @@ public final class MirrorThreads {
       }
       if (views.stream().anyMatch(BucketUsage.class::isInstance)) {
         Semaphore replies = new Semaphore(0);
+        WallClock clock = new WallClock(InstantSource.system());
+        threads.execute(new ClockWatch(source, clock)::repeat);
         MeterMirror mirror =
             new MeterMirror(
                 new SourceReader(shared, replies::release, parsed),
                 database.periods(),
                 billing,
                 InstantSource.system(),
-                new WallClock(InstantSource.system()),
+                clock,
                 new ViewReporter(PeriodUsage.VIEW, metrics, changes.newHold()));
         running.add(start(mirror::poll, replies, threads));
         threads.execute(() -> untilInterrupted(() -> watchPeriods(database, metrics)));

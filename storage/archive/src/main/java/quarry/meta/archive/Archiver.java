@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.commons.io.function.IOSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.archive.LogSource.Pinned;
@@ -24,6 +25,7 @@ import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
 import quarry.meta.client.Session;
 import quarry.meta.files.DurableFiles;
+import quarry.meta.follow.ClockWatch;
 import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.SessionSource;
 import quarry.meta.follow.Source;
@@ -76,6 +78,9 @@ public final class Archiver implements Closeable {
 
   /** The entries after the archive's end, if it has a last index. */
   private ChangePage.Builder unwritten = ChangePage.newBuilder();
+
+  /** Null once it has begun, and if the clock needs none. */
+  private @Nullable ClockWatch watch;
 
   private int unwrittenBytes;
   private boolean begun;
@@ -148,15 +153,19 @@ public final class Archiver implements Closeable {
                 found ->
                     cluster.resume(new Cursor(found.getClusterId(), found.getHistoryId(), 0, 0)))
             .orElse(cluster);
-    return new Archiver(
-        sink,
-        new ClusterSource(session),
-        new SessionSource(session),
-        options,
-        new WallClock(InstantSource.system()),
-        () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("base").daemon().factory()),
-        Executors.newCachedThreadPool(Thread.ofPlatform().name("gaps").daemon().factory()));
+    WallClock clock = new WallClock(InstantSource.system());
+    Archiver archiver =
+        new Archiver(
+            sink,
+            new ClusterSource(session),
+            new SessionSource(session),
+            options,
+            clock,
+            () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()),
+            Executors.newSingleThreadExecutor(Thread.ofPlatform().name("base").daemon().factory()),
+            Executors.newCachedThreadPool(Thread.ofPlatform().name("gaps").daemon().factory()));
+    archiver.watch = new ClockWatch(new SessionSource(session), clock);
+    return archiver;
   }
 
   /** What is durable. A new archive has nothing until the cluster has been reached. */
@@ -276,6 +285,11 @@ public final class Archiver implements Closeable {
 
   private void announce(Archive archive) {
     begun = true;
+    if (watch != null) {
+      // Not before, since its reads would tie the client to whichever history answers first.
+      gapThread.execute(watch::repeat);
+      watch = null;
+    }
     LOG.info("Archiving cluster {} after {}", archive.clusterId(), archive.end());
   }
 

@@ -30,7 +30,9 @@ final class ArchiverClock {
 
   /** Takes each page that follows the archive's end. */
   void onRead(ChangePage page, boolean isCaughtUp) {
+    WitnessedTime before = witnessed;
     for (ChangeEntry entry : page.getEntriesList()) {
+      witnessed = clock.reached(witnessed, entry.getIndex() - 1);
       lastEntryMs = entry.getTimeMs();
       ByteString doubts = ClockDoubt.setBy(entry);
       if (doubts != null) {
@@ -38,23 +40,23 @@ final class ArchiverClock {
       }
       witnessed = witnessed.atEntry(lastEntryMs);
     }
-    if (!isCaughtUp || lastEntryMs == 0) {
-      return;
-    }
-    boolean wasDisputed = witnessed.isDisputed();
-    witnessed = clock.compare(witnessed, lastEntryMs);
-    if (witnessed.isDisputed() && !wasDisputed) {
+    witnessed =
+        isCaughtUp && lastEntryMs != 0
+            ? clock.compare(witnessed, page.getLastIndex(), lastEntryMs)
+            : clock.reached(witnessed, page.getLastIndex());
+    // An archiver that cannot store them ends.
+    clock.stored();
+    if (witnessed.isDisputed() && !before.isDisputed()) {
       LOG.warn(
-          "The log's time is {}, but this machine's clock shows {}. Until they agree, moments must"
-              + " be named with --index",
-          Instant.ofEpochMilli(lastEntryMs),
-          Instant.ofEpochMilli(clock.millis()));
+          "The log's time {} differs from what this machine's clock shows. Until they agree,"
+              + " moments must be named with --index",
+          Instant.ofEpochMilli(lastEntryMs));
     }
   }
 
   Witnessed toStored() {
     Witnessed.Builder stored = Witnessed.newBuilder().setAgreedMs(witnessed.agreedMs());
-    for (Dispute dispute : witnessed.disputes()) {
+    for (Dispute dispute : clock.withLaterDisputes(witnessed).disputes()) {
       stored.addDisputesBuilder().setFromMs(dispute.fromMs()).setToMs(dispute.toMs());
     }
     return stored.build();

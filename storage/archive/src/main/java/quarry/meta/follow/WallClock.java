@@ -10,7 +10,7 @@ import quarry.meta.protocol.ClockDoubt;
 /**
  * The reader's own wall clock. An entry that is new since the previous comparison was logged
  * between the two, so it agrees only if it is near both. A reader that was paused or is catching up
- * therefore confirms nothing, and disputes nothing. For one thread.
+ * therefore confirms nothing, and disputes nothing. Thread-safe.
  */
 public final class WallClock implements OutsideClock {
   /** A leader logs an entry each second, so comparisons are this near while nothing stalls. */
@@ -22,7 +22,9 @@ public final class WallClock implements OutsideClock {
   private record Reading(long entryMs, long wallMs) {}
 
   private final InstantSource clock;
+  private final ClockFindings findings = new ClockFindings();
   private @Nullable Reading previous;
+  private long readIndex;
 
   /** The first of the latest run of evenly spaced entries that all seemed behind. */
   private @Nullable Reading behindSince;
@@ -39,8 +41,17 @@ public final class WallClock implements OutsideClock {
     return clock.millis();
   }
 
-  @Override
-  public WitnessedTime compare(WitnessedTime known, long lastEntryMs) {
+  /**
+   * Compares the clocks, for the reader to take up later.
+   *
+   * @param lastIndex where the log ended a moment ago
+   * @param lastEntryMs the time of its last entry
+   */
+  public synchronized void read(long lastIndex, long lastEntryMs) {
+    if (lastIndex < readIndex) {
+      return;
+    }
+    readIndex = lastIndex;
     Reading before = previous;
     Reading now = new Reading(lastEntryMs, millis());
     previous = now;
@@ -49,15 +60,41 @@ public final class WallClock implements OutsideClock {
     }
     if (lastEntryMs - now.wallMs > TOLERANCE_MS) {
       behindSince = null;
-      return known.disputed();
-    } else if (before == null || before.entryMs == lastEntryMs) {
-      return known;
-    } else if (isSteadilyBehind(before, now)) {
-      return known.disputed();
+      findings.add(lastIndex, lastEntryMs, false);
+    } else if (before != null && before.entryMs != lastEntryMs) {
+      if (isSteadilyBehind(before, now)) {
+        findings.add(lastIndex, lastEntryMs, false);
+      } else if (now.wallMs - lastEntryMs <= TOLERANCE_MS
+          && lastEntryMs - before.wallMs <= TOLERANCE_MS) {
+        findings.add(lastIndex, lastEntryMs, true);
+      }
     }
-    boolean agrees =
-        now.wallMs - lastEntryMs <= TOLERANCE_MS && lastEntryMs - before.wallMs <= TOLERANCE_MS;
-    return agrees ? known.agreedAt(lastEntryMs) : known;
+  }
+
+  @Override
+  public WitnessedTime compare(WitnessedTime known, long lastIndex, long lastEntryMs) {
+    read(lastIndex, lastEntryMs);
+    return reached(known, lastIndex);
+  }
+
+  @Override
+  public WitnessedTime reached(WitnessedTime known, long index) {
+    return findings.takeThrough(known, index);
+  }
+
+  @Override
+  public WitnessedTime withLaterDisputes(WitnessedTime known) {
+    return findings.withLaterDisputes(known);
+  }
+
+  @Override
+  public void stored() {
+    findings.dropTaken();
+  }
+
+  @Override
+  public void goOnFrom(long index) {
+    findings.goOnFrom(index);
   }
 
   private boolean isSteadilyBehind(Reading before, Reading now) {
@@ -80,7 +117,7 @@ public final class WallClock implements OutsideClock {
    * again, and the voters' own doubt covers the first pass.
    */
   @Override
-  public WitnessedTime afterSteps(WitnessedTime known, List<ClockDoubt> doubts) {
+  public synchronized WitnessedTime afterSteps(WitnessedTime known, List<ClockDoubt> doubts) {
     WitnessedTime next = known;
     for (ClockDoubt doubt : doubts) {
       if (Math.abs(doubt.netMs()) > TOLERANCE_MS

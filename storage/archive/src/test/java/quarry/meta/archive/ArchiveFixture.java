@@ -77,7 +77,7 @@ abstract class ArchiveFixture {
       }
 
       @Override
-      public WitnessedTime compare(WitnessedTime known, long lastEntryMs) {
+      public WitnessedTime compare(WitnessedTime known, long lastIndex, long lastEntryMs) {
         return known.agreedAt(lastEntryMs);
       }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -22,9 +23,13 @@ class WitnessedMomentsTest extends ArchiveFixture {
   private long trueMs = cluster.logTimeMs;
   private long errorMs;
 
+  /** That of the newest archiver. */
+  private WallClock clock = new WallClock(InstantSource.system());
+
   @Override
   OutsideClock outsideClock() {
-    return new WallClock(() -> Instant.ofEpochMilli(trueMs));
+    clock = new WallClock(() -> Instant.ofEpochMilli(trueMs));
+    return clock;
   }
 
   static LongStream seeds() {
@@ -59,6 +64,27 @@ class WitnessedMomentsTest extends ArchiveFixture {
           .hasMessageContainingAll("the archiver's clock", "--index");
       assertThat(archive.indexAtMoment(beforeMs)).isEqualTo(beforeIndex);
       assertThat(archive.indexAtMoment(afterMs)).isEqualTo(afterIndex);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, -500})
+  void soIsOneThatComesAndGoesWhileTheArchiverWaitsForItsDisk(long driftMs) throws IOException {
+    try (Archiver archiver = archiver()) {
+      run(archiver, 3, 0);
+      long beforeMs = trueMs;
+      long beforeIndex = cluster.index();
+      for (int second = 0; second < 100; second++) {
+        errorMs += second < 10 || second >= 90 ? 0 : second < 50 ? driftMs : -driftMs;
+        log();
+        clock.read(cluster.index(), cluster.logTimeMs);
+      }
+      Archive archive = run(archiver, 3, 0);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(beforeMs + 50_000))
+          .hasMessageContaining("the archiver's clock");
+      assertThat(archive.indexAtMoment(beforeMs + 5000)).isEqualTo(beforeIndex + 5);
+      assertThat(archive.indexAtMoment(beforeMs + 95_000)).isEqualTo(beforeIndex + 95);
     }
   }
 

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.ClockHistory;
 
 class WallClockTest {
@@ -16,6 +16,7 @@ class WallClockTest {
   private static final ClockHistory NO_STEPS = new ClockHistory(List.of(), List.of());
 
   private long wallMs = START_MS;
+  private long index;
   private final WallClock clock = new WallClock(() -> Instant.ofEpochMilli(wallMs));
   private WitnessedTime known = WitnessedTime.NONE;
 
@@ -77,18 +78,52 @@ class WallClockTest {
     assertThat(known.disputes()).containsExactly(new WitnessedTime.Dispute(0, START_MS));
   }
 
-  @Test
-  @ExpectedToFail(value = "journal/outside-clock.md", withExceptions = AssertionError.class)
-  void rightClocksAgreeThoughTheReaderComparesThemOnlyEverySixSeconds() {
-    for (int reading = 0; reading < 100; reading++) {
-      read(6000, wallMs + 6000);
+  /** A watch compares each second. The reader takes that up at random, and often starts again. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aSlowReaderEndsWithWhatAQuickOneFinds(long seed) {
+    Random random = new Random(seed);
+    WallClock watched = new WallClock(() -> Instant.ofEpochMilli(wallMs));
+    WitnessedTime stored = known;
+    WitnessedTime slow = known;
+    long storedIndex = 0;
+    long slowIndex = 0;
+    long errorMs = 0;
+    long driftMs = 0;
+    for (int second = 0; second < 2000; second++) {
+      driftMs = second % 40 == 0 ? 500L * (random.nextInt(3) - 1) : driftMs;
+      errorMs = Math.clamp(errorMs + driftMs, -15_000, 15_000);
+      read(1000, wallMs + 1000 + errorMs);
+      watched.read(index, wallMs + errorMs);
+      switch (random.nextInt(60)) {
+        case 0, 1 -> {
+          slowIndex = random.nextLong(slowIndex, index + 1);
+          slow = watched.reached(slow, slowIndex);
+        }
+        case 2 -> {
+          stored = slow;
+          storedIndex = slowIndex;
+          watched.stored();
+        }
+        case 3 -> {
+          slow = stored;
+          slowIndex = storedIndex;
+          watched.goOnFrom(storedIndex);
+        }
+        default -> {}
+      }
+      WitnessedTime afterCrash = watched.withLaterDisputes(slow);
+      for (WitnessedTime.Dispute dispute : known.disputes()) {
+        assertThat(afterCrash.disputes(dispute.fromMs(), dispute.fromMs() + 1)).isTrue();
+      }
     }
 
-    assertThat(known.agreedMs()).isPositive();
+    assertThat(known.disputes()).hasSizeGreaterThan(1);
+    assertThat(watched.reached(slow, index)).isEqualTo(known);
   }
 
   private void read(long afterMs, long entryMs) {
     wallMs += afterMs;
-    known = clock.compare(known, entryMs);
+    known = clock.compare(known, ++index, entryMs);
   }
 }

@@ -1,0 +1,72 @@
+package quarry.meta.follow;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import quarry.meta.follow.WitnessedTime.Dispute;
+
+/** The outcomes of comparisons, in the log's order, until a reader has stored them. Thread-safe. */
+final class ClockFindings {
+  /** Like findings that wait are thinned to this, which leaves under a megabyte for each day. */
+  private static final long SPACING_MS = 4000;
+
+  private record Finding(long index, long entryMs, boolean agrees) {
+    WitnessedTime addTo(WitnessedTime known) {
+      return agrees ? known.agreedAt(entryMs) : known.disputed();
+    }
+  }
+
+  private final Deque<Finding> waiting = new ArrayDeque<>();
+  private final Deque<Finding> taken = new ArrayDeque<>();
+
+  /** The first and the last of a run of like findings always stay, since they bound a dispute. */
+  synchronized void add(long index, long entryMs, boolean agrees) {
+    Finding last = waiting.pollLast();
+    Finding before = waiting.peekLast();
+    if (last != null
+        && (before == null
+            || before.agrees != agrees
+            || last.agrees != agrees
+            || Math.abs(entryMs - before.entryMs) > SPACING_MS)) {
+      waiting.add(last);
+    }
+    waiting.add(new Finding(index, entryMs, agrees));
+  }
+
+  synchronized WitnessedTime takeThrough(WitnessedTime known, long index) {
+    WitnessedTime next = known;
+    while (!waiting.isEmpty() && waiting.getFirst().index <= index) {
+      taken.add(waiting.removeFirst());
+      next = taken.getLast().addTo(next);
+    }
+    return next;
+  }
+
+  /** One that is still open ends at the last finding, since an earlier agreement would end it. */
+  synchronized WitnessedTime withLaterDisputes(WitnessedTime known) {
+    if (waiting.stream().allMatch(Finding::agrees)) {
+      return known;
+    }
+    WitnessedTime later = known;
+    for (Finding finding : waiting) {
+      later = finding.addTo(later);
+    }
+    WitnessedTime all = known;
+    for (Dispute dispute : later.disputedUntil(waiting.getLast().entryMs).disputes()) {
+      all = all.with(dispute);
+    }
+    return all;
+  }
+
+  synchronized void dropTaken() {
+    taken.clear();
+  }
+
+  synchronized void goOnFrom(long index) {
+    while (!taken.isEmpty()) {
+      waiting.addFirst(taken.removeLast());
+    }
+    while (!waiting.isEmpty() && waiting.getFirst().index <= index) {
+      waiting.removeFirst();
+    }
+  }
+}
