@@ -33,7 +33,7 @@ One Python core is the limit from four on. Eight leave room for longer round tri
 
 The cache of times was a guess that lost on scattered times, and went. The known start needs a second path for mixed buckets, for a tenth of `sizes`.
 
-**The file system keeps s3fs's cache.** My first plan was no cache, so that every answer is fresh. But jobs list and then ask for each file's size, which s3fs answers from memory. Each would have become a round trip.
+**The file system kept s3fs's cache,** until [a later decision](python-without-a-cache.md). My first plan was no cache, so that every answer is fresh. But jobs list and then ask for each file's size, which s3fs answers from memory. Each would have become a round trip.
 A glob that skips most keys cannot fill whole listings, so it caches just its matches, under their directories, where s3fs's invalidation reaches them. A cached file is found by bisection, where s3fs reads its whole directory.
 
 **Globs.** fsspec's patterns match directories, and a node's match keys. The node gets a wider pattern, `P{,/**}`, and fsspec's own regular expression decides.

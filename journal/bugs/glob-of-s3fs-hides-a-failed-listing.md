@@ -3,7 +3,7 @@
 - **Kind:** wrong answer
 - **State:** narrowed
 - **Found by:** [the model-run check of the release](../promises-of-0.6.0.md)
-- **Cases:** `empty_glob.py` in [a patch](../promises-of-0.6.0.patch).
+- **Cases:** `empty_glob.py` in [a patch](../promises-of-0.6.0.patch), and `clients/clearing-the-mark-shortens-a-glob-of-s3fs`.
 
 ## How it showed
 
@@ -32,9 +32,21 @@ On real programs, a second reader's glob and walk then raised where the glob had
 
 We first overrode the blocking `walk` too. That made it differ from s3fs, since fsspec builds it from `_walk` only when nobody has overridden it.
 
+[A later fix](python-takes-failures-for-absences.md) covers the package's other methods, and refusals.
+
+## The fix in the proxy
+
+Independent model-run testing then showed that clearing a bucket's mark between two pages also shortens a glob of stock s3fs, with no fault at all. The listing must not go on from the records, since a new policy may be what cleared the mark.
+
+s3fs turns every error reply into an `OSError`, whatever its status, code or body. A closed connection is the one failure that a server can cause and the walk lets through. Other SDKs need the reply, so only aiobotocore gets this, and our package opts out by its user agent.
+The proxy closes the connection in place of a ListObjectsV2's 5xx, or any refusal of a listener's later page. It does the same when no server that could answer is ready.
+`test_a_glob_of_stock_s3fs_fails_if_a_later_page_does` shows both.
+
+Such a job loses the reply's message, and s3fs makes 25 attempts where it made 5. Every other response costs the proxy two lookups of a variable.
+
 ## What remains
 
-- Stock s3fs is unchanged, and `test_an_outage_is_not_an_absence_in_stock_s3fs` is expected to fail. It needs the proxy to let the store go on from a listener's token, or a change in fsspec.
-- By reading, `exists` of a bucket with no key can still give `False` for an error, in the package too.
+- **No server can make every outage reach stock s3fs.** If the proxy is paused or cut off, botocore raises `ReadTimeoutError` or `ConnectTimeoutError`. Both are `OSError`s, which the walk drops. `isfile` drops every exception. `test_a_timeout_is_not_an_absence_in_stock_s3fs` is expected to fail.
+- HAProxy's own 502, 503 and 504 pass no response rule. So they still reach s3fs when a queue times out, or until a health check notices a dead server.
 - An fsspec that does not build `walk` from `_walk` would still omit errors there. We tested only 2026.9, and the package allows older ones.
 - `isfile` of an invalid bucket name now raises, where s3fs gives `False`.

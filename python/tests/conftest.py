@@ -55,6 +55,11 @@ def fs(cluster):
 
 
 @pytest.fixture
+def cached(cluster):
+    return QuarryFileSystem(**cluster.options(use_listings_cache=True))
+
+
+@pytest.fixture
 def stock(cluster):
     return S3FileSystem(**cluster.options())
 
@@ -63,10 +68,11 @@ def stock(cluster):
 def s3_calls(monkeypatch):
     """The S3 operations that any QuarryFileSystem has sent."""
     calls = []
+    call_s3 = QuarryFileSystem._call_s3
 
     async def record(self, method, *args, **kwargs):
         calls.append(method)
-        return await S3FileSystem._call_s3(self, method, *args, **kwargs)
+        return await call_s3(self, method, *args, **kwargs)
 
     monkeypatch.setattr(QuarryFileSystem, "_call_s3", record)
     return calls

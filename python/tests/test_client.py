@@ -140,5 +140,10 @@ def test_an_s3_key_is_served_only_by_listeners_and_only_in_complete_buckets(clus
         assert client.stat(incomplete, "a")
 
 
+def test_the_refusal_of_a_misspelt_bucket_says_that_it_may_be_unknown(proxy):
+    with Client(proxy) as client, pytest.raises(NotServed, match="the bucket is unknown"):
+        client.stat("t-missing", "a")
+
+
 def test_a_secret_is_not_shown(proxy):
     assert KEY["secret"] not in repr(proxy)

@@ -1,14 +1,17 @@
 import asyncio
 import errno
+import itertools
 import logging
 import math
 import pickle
+import time
 
 import pytest
+from botocore.exceptions import ReadTimeoutError
 from cluster import KEY, LIMITED_KEY, eventually
 from s3fs import S3FileSystem
 
-from quarry_meta import QuarryFileSystem
+from quarry_meta import QuarryFileSystem, _fork, _globs, _routing
 from quarry_meta._endpoints import S3Transport
 
 KEYS = ["d/a.csv", "d/b.txt", "d/e/c.csv"]
@@ -84,7 +87,21 @@ def test_it_follows_a_buckets_mark(cluster, fs, new_bucket, s3_calls):
     eventually(lambda: not uses_s3())
 
 
-def test_errors_are_those_of_s3fs(fs, stock, table):
+def test_an_idle_jobs_first_read_after_the_mark_uses_listeners(cluster, fs, new_bucket, s3_calls):
+    bucket = new_bucket(KEYS, complete=False)
+    assert fs.du(bucket) == 3
+    cluster.call("update-bucket", bucket=bucket, complete=True)
+    time.sleep(_routing._RECHECK_S)
+    s3_calls.clear()
+    assert (fs.du(bucket), s3_calls) == (3, [])
+
+
+def test_connect_protects_its_connections_from_forks(fs):
+    assert id(fs.s3) in _fork._protected
+
+
+def test_errors_are_those_of_s3fs(cluster, fs, table):
+    stock = S3FileSystem(**cluster.options(use_listings_cache=False))
     for method in ("ls", "info", "find", "du"):
         for path in ("t-missing/a", f"{table[0]}/{'x' * 1100}", "no bucket/a", "of-another-tenant/a"):
             answers = []
@@ -96,23 +113,78 @@ def test_errors_are_those_of_s3fs(fs, stock, table):
             assert answers[0] == answers[1], (method, path)
 
 
-def test_a_glob_answers_the_next_call_for_each_file_until_a_refresh(cluster, fs, new_bucket, json_calls):
+def test_by_default_a_read_sees_other_jobs_writes(cluster, fs, new_bucket):
     bucket = new_bucket(KEYS)
-    fs.ls(f"{bucket}/d")
-    cluster.put(bucket, [{"key": "d/new.csv", "size": 9, "etag": "e"}])
-    found = fs.glob(f"{bucket}/d/*.csv")
+    reads(fs, bucket)
+    cluster.put(bucket, [{"key": key, "size": 9, "etag": "e"} for key in ("d/b.txt", "d/f")])
+    cluster.call("delete", bucket=bucket, key="d/a.csv")
+    assert fs.ls(f"{bucket}/d") == fs.glob(f"{bucket}/d/*") == [
+        f"{bucket}/d/{name}" for name in ("b.txt", "e", "f")]
+    assert (fs.exists(f"{bucket}/d/a.csv"), fs.size(f"{bucket}/d/b.txt")) == (False, 9)
+
+
+def test_a_cached_glob_answers_the_next_call_for_each_file(cluster, cached, new_bucket, json_calls):
+    bucket = new_bucket(KEYS)
+    found = cached.glob(f"{bucket}/*/*.csv")
     json_calls.clear()
-    assert [fs.size(path) for path in found] == [0, 9]
+    assert [(cached.size(path), cached.isdir(path)) for path in found] == [(0, False)]
     assert json_calls == []
-    assert fs.exists(f"{bucket}/d/b.txt")
-    cluster.call("delete", bucket=bucket, key="d/new.csv")
-    with pytest.raises(FileNotFoundError):
-        fs.info(found[1], refresh=True)
-    fs.invalidate_cache(f"{bucket}/d")
-    assert not fs.exists(found[1])
+    cluster.call("delete", bucket=bucket, key="d/a.csv")
+    assert cached.glob(f"{bucket}/*/*.csv", refresh=True) == []
+    assert not cached.exists(found[0])
 
 
-def test_a_listing_that_its_caller_has_reordered_still_answers(fs, new_bucket):
+def test_find_keeps_a_listing_that_is_cached(cluster, cached, new_bucket):
+    bucket = new_bucket(KEYS)
+    listed = cached.ls(f"{bucket}/d")
+    cluster.call("delete", bucket=bucket, key="d/a.csv")
+    cached.find(bucket)
+    assert cached.ls(f"{bucket}/d") == listed
+
+
+def test_isdir_of_a_globs_match_is_free_once(cluster, fs, new_bucket, json_calls, monkeypatch):
+    monkeypatch.setattr(_globs, "_MATCH_LASTS_S", math.inf)
+    bucket = new_bucket(KEYS)
+    found = fs.glob(f"{bucket}/*/*.*")
+    json_calls.clear()
+    assert [fs.isdir(path) for path in found] == [False, False]
+    assert json_calls == []
+    cluster.put(bucket, [{"key": f"{key}/below", "size": 0, "etag": "e"} for key in KEYS])
+    assert fs.isdir(found[0])
+
+
+def test_a_globs_match_soon_stops_answering(cluster, fs, new_bucket, monkeypatch):
+    monkeypatch.setattr(_globs, "_MATCH_LASTS_S", 0)
+    bucket = new_bucket(["a"])
+    [found] = fs.glob(f"{bucket}/?")
+    cluster.put(bucket, [{"key": "a/below", "size": 0, "etag": "e"}])
+    assert fs.isdir(found)
+
+
+@pytest.mark.parametrize("cache", [None, True])
+@pytest.mark.parametrize("read", [lambda fs, b: fs.glob(f"{b}/*/moved", withdirs=False),
+                                  lambda fs, b: fs.glob(f"{b}/*/moved"),
+                                  lambda fs, b: fs.glob(f"{b}/**/moved", maxdepth=2),
+                                  lambda fs, b: fs.find(b, maxdepth=2)])
+def test_a_tree_is_read_at_one_moment(cluster, new_bucket, monkeypatch, cache, read):
+    bucket = new_bucket(["a/moved", "a/stays", "z/stays"])
+    moves = itertools.cycle([("a/moved", "z/moved"), ("z/moved", "a/moved")])
+    send, one_at_a_time = S3Transport.send, asyncio.Lock()
+
+    async def send_and_move(self, call, attempt):
+        async with one_at_a_time:
+            response = await send(self, call, attempt)
+            source, target = next(moves)
+            cluster.call("rename", bucket=bucket, key=source, to=target)
+            return response
+
+    monkeypatch.setattr(S3Transport, "send", send_and_move)
+    found = read(QuarryFileSystem(**cluster.options(use_listings_cache=cache)), bucket)
+    assert sum(path.endswith("moved") for path in found) == 1
+
+
+def test_a_listing_that_its_caller_has_reordered_still_answers(cached, new_bucket):
+    fs = cached
     bucket = new_bucket(list("abcde"))
     fs.ls(bucket, detail=True).reverse()
     assert [fs.size(f"{bucket}/{key}") for key in "abcde"] == list(range(5))
@@ -174,27 +246,27 @@ READS_OF_A_TREE = {
 }
 
 
+@pytest.mark.parametrize("number", [errno.EBUSY, errno.EACCES])
 @pytest.mark.parametrize("start", ["d/", "d/e/"])
 @pytest.mark.parametrize("read", READS_OF_A_TREE)
-def test_an_outage_is_not_an_absence(fs, new_bucket, monkeypatch, read, start):
+def test_an_outage_is_not_an_absence(fs, new_bucket, monkeypatch, read, start, number):
     bucket = new_bucket(KEYS, complete=False)
-    fail_below(monkeypatch, start, OSError(errno.EBUSY, "Service Unavailable"))
+    fail_below(monkeypatch, start, OSError(number, "Service Unavailable"))
     with pytest.raises(OSError, match="Service Unavailable"):
         READS_OF_A_TREE[read](fs, bucket)
 
 
-@pytest.mark.parametrize("error", [FileNotFoundError, PermissionError])
 @pytest.mark.parametrize("read", READS_OF_A_TREE)
-def test_what_is_gone_or_forbidden_is_left_out_as_in_s3fs(fs, stock, new_bucket, monkeypatch, read, error):
+def test_what_is_gone_is_left_out_as_in_s3fs(fs, stock, new_bucket, monkeypatch, read):
     bucket = new_bucket(KEYS, complete=False)
-    fail_below(monkeypatch, "d/e/", error())
+    fail_below(monkeypatch, "d/e/", FileNotFoundError())
     assert READS_OF_A_TREE[read](fs, bucket) == READS_OF_A_TREE[read](stock, bucket)
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
                    reason="journal/bugs/glob-of-s3fs-hides-a-failed-listing.md")
-def test_an_outage_is_not_an_absence_in_stock_s3fs(stock, new_bucket, monkeypatch):
+def test_a_timeout_is_not_an_absence_in_stock_s3fs(stock, new_bucket, monkeypatch):
     bucket = new_bucket(KEYS, complete=False)
-    fail_below(monkeypatch, "d/e/", OSError(errno.EBUSY, "Service Unavailable"))
+    fail_below(monkeypatch, "d/e/", ReadTimeoutError(endpoint_url="silent"))
     with pytest.raises(OSError):
         READS_OF_A_TREE["glob"](stock, bucket)

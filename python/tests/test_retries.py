@@ -1,12 +1,14 @@
 """The rules of retries and sessions, against scripted nodes."""
 
 import asyncio
+import contextlib
 import json
 
 import pytest
 
-from quarry_meta import AsyncClient, QuarryError, Unavailable
-from quarry_meta._endpoints import Response
+from quarry_meta import AsyncClient, Client, Nodes, QuarryError, Unavailable
+from quarry_meta._calls import Caller, Stat
+from quarry_meta._endpoints import CALLS_IN_FLIGHT, Response, _NodeTransport
 
 BUSY = (503, {"error": "Unavailable", "message": "lagging"})
 LOST = (410, {"error": "PinLost"})
@@ -104,3 +106,55 @@ def test_a_listing_keeps_its_snapshot_while_the_proxy_is_busy():
 def test_a_reply_that_is_no_nodes_is_not_an_empty_listing(body):
     with pytest.raises(QuarryError, match="UnreadableReply"):
         asyncio.run(AsyncClient(Script((200, body))).list("b"))
+
+
+def test_a_client_that_is_closed_during_a_call_does_not_call_the_key_missing():
+    async def closed():
+        await client._async.close()
+        raise asyncio.CancelledError  # As a pool does to its waiters.
+
+    client = Client(Script(closed))
+    with pytest.raises(QuarryError, match="ClientClosed"):
+        client.stat("b", "k")
+
+
+def test_a_call_that_is_cancelled_does_not_call_the_key_missing():
+    class Cancelled(Script):
+        async def connect(self):
+            raise asyncio.CancelledError
+
+    with pytest.raises(Unavailable):
+        Client(Cancelled()).stat("b", "k")
+
+
+@pytest.mark.parametrize("timeout, attempts", [(0.2, None), (120, 2)])
+def test_calls_that_wait_for_a_place_fail_with_those_ahead(timeout, attempts):
+    script = Script()
+
+    async def main():
+        caller = Caller(script, timeout, None, attempts)
+        calls = [caller.call("stat", "b", {"key": str(key)}, Stat) for key in range(20 * CALLS_IN_FLIGHT)]
+        return await asyncio.gather(*calls, return_exceptions=True)
+
+    assert {type(outcome) for outcome in asyncio.run(main())} == {Unavailable}
+    assert len({body["key"] for body in script.bodies}) < 20 * CALLS_IN_FLIGHT
+
+
+@pytest.mark.parametrize("sound", range(1, 10, 4))
+def test_calls_get_past_any_number_of_silent_nodes(monkeypatch, sound):
+    asked = []
+
+    async def post(self, call, url):
+        asked.append(url)
+        if not url.endswith(f":{sound}"):
+            await asyncio.Future()
+        return Response(404, json.dumps(missing(1)[1]).encode(), url)
+
+    async def main():
+        async with AsyncClient(Nodes([f"127.0.0.1:{port}" for port in range(1, 13)]), timeout=0.2) as client:
+            for _ in range(100):
+                with contextlib.suppress(Unavailable):
+                    return await client.stat("b", "k") is None
+
+    monkeypatch.setattr(_NodeTransport, "_post", post)
+    assert asyncio.run(main())

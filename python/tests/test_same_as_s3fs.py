@@ -93,7 +93,8 @@ def test_each_wildcard_matches_what_it_does_in_s3fs(cluster, fs, new_bucket):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_what_find_caches_changes_no_later_listing(cluster, fs, new_bucket, seed):
+def test_what_find_caches_changes_no_later_listing(cluster, cached, new_bucket, seed):
+    fs = cached
     bucket = new_bucket(key for key in namespace(random.Random(seed)) if not key.startswith("/"))
     stock = S3FileSystem(**cluster.options(use_listings_cache=False))
     for options in ({"maxdepth": 3}, {"withdirs": True}):
@@ -105,7 +106,8 @@ def test_what_find_caches_changes_no_later_listing(cluster, fs, new_bucket, seed
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_with_the_cache_reads_between_writes_equal_those_of_s3fs(cluster, fs, bucket, seed):
+def test_with_the_cache_reads_between_writes_equal_those_of_s3fs(cluster, cached, bucket, seed):
+    fs = cached
     rng = random.Random(seed)
     stock = S3FileSystem(**cluster.options(use_listings_cache=False))
     folders = [bucket, f"{bucket}/d", f"{bucket}/d/e", f"{bucket}/g"]
@@ -123,7 +125,8 @@ def test_with_the_cache_reads_between_writes_equal_those_of_s3fs(cluster, fs, bu
 
 
 @pytest.mark.parametrize("pattern", ["d/p*", "p*", "d/e/p?", "d*/**/p*", "**/p*", "d/**", "d/e/**", "d*/p*"])
-def test_a_glob_hides_no_later_write_that_s3fs_shows(cluster, fs, stock, new_bucket, pattern):
+def test_a_glob_hides_no_later_write_that_s3fs_shows(cluster, cached, stock, new_bucket, pattern):
+    fs = cached
     keys = ["p0", "d/p1", "d/e/p2"]
     bucket = new_bucket(keys)
     assert fs.glob(f"{bucket}/{pattern}") == stock.glob(f"{bucket}/{pattern}")

@@ -1,14 +1,17 @@
 """A writer moves one object between the two ends of a bucket, so a read of two moments miscounts."""
 
+import asyncio
 import itertools
 import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from botocore.exceptions import BotoCoreError
 from cluster import LISTENERS, eventually
+from s3fs import S3FileSystem
 
-from quarry_meta import Client, Nodes, SnapshotLost, Unavailable
+from quarry_meta import Client, Nodes, QuarryFileSystem, SnapshotLost, Unavailable
 
 KEYS = ["a"] + [f"m/{number:05}" for number in range(20_000)]
 
@@ -88,3 +91,38 @@ def test_with_no_listener_the_store_answers_until_they_return(cluster, fs, proxy
         eventually(lambda: not uses_s3())
         with pytest.raises(SnapshotLost):
             snapshot.list()
+
+
+@pytest.mark.parametrize("fault", ["cleared mark", "no listener"])
+def test_a_glob_of_stock_s3fs_fails_if_a_later_page_does(cluster, new_bucket, fault):
+    bucket = new_bucket(KEYS[:1500])
+    stock = S3FileSystem(**cluster.options(config_kwargs={"retries": {"total_max_attempts": 1}}))
+    stock.retries = 1
+
+    def before_a_page(params, **_):
+        if "ContinuationToken" in params and fault == "cleared mark":
+            cluster.call("update-bucket", bucket=bucket, complete=False)
+        elif "ContinuationToken" in params:
+            log = cluster.folder / "proxy.log"
+            logged = len(log.read_text())
+            for listener in LISTENERS:
+                cluster.kill(listener)
+            eventually(lambda: re.search("backend '?listeners'? has no server", log.read_text()[logged:]))
+
+    stock.s3.meta.events.register("provide-client-params.s3.ListObjectsV2", before_a_page)
+    with pytest.raises(BotoCoreError):
+        stock.glob(f"{bucket}/*/*")
+
+
+def test_the_package_gets_the_reply_of_a_failed_page(cluster, new_bucket, monkeypatch):
+    bucket = new_bucket(KEYS[:1500])
+    fs = QuarryFileSystem(**cluster.options(config_kwargs={"retries": {"total_max_attempts": 1}}))
+    monkeypatch.setattr(fs, "_read", lambda bucket, read: asyncio.sleep(0))
+
+    def before_a_page(params, **_):
+        if "ContinuationToken" in params:
+            cluster.call("update-bucket", bucket=bucket, complete=False)
+
+    fs.s3.meta.events.register("provide-client-params.s3.ListObjectsV2", before_a_page)
+    with pytest.raises(OSError, match="began on a listener"):
+        fs.glob(f"{bucket}/*/*")

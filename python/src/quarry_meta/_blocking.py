@@ -9,14 +9,21 @@ from fsspec.asyn import get_loop, sync
 
 from ._client import AsyncClient, AsyncSnapshot
 from ._endpoints import Endpoint, S3Endpoint
+from ._errors import Unavailable
 
 P = ParamSpec("P")
 T = TypeVar("T")
 
 
 def _run(work: Callable[..., Awaitable[T]], /, *args: object, **kwargs: object) -> T:
-    result: T = sync(get_loop(), functools.partial(work, *args, **kwargs))
-    return result
+    async def boxed() -> tuple[T]:
+        return (await work(*args, **kwargs),)
+
+    # fsspec gives None for work that was cancelled, and None is also the answer for a missing key.
+    result: tuple[T] | None = sync(get_loop(), boxed)
+    if result is None:
+        raise Unavailable("Unavailable", "the call was cancelled")
+    return result[0]
 
 
 def _blocking(method: Callable[Concatenate[Any, P], Awaitable[T]]) -> Callable[Concatenate[Any, P], T]:

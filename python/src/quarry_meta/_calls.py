@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import os
 import random
 import weakref
@@ -68,6 +69,10 @@ class _Connections:
 
     def __init__(self, endpoint: Endpoint) -> None:
         self.places = asyncio.Semaphore(CALLS_IN_FLIGHT)
+        self.answered_at = -math.inf
+        self.given_up: tuple[float, Unavailable] | None = None
+        """When and why a call ran out of attempts, if none has been answered since."""
+        self.is_closed = False
         self._endpoint = endpoint
         self._loop = asyncio.get_running_loop()
         self._pid = os.getpid()
@@ -84,8 +89,10 @@ class _Connections:
             return self._transport
 
     async def close(self) -> None:
-        if self._transport:
-            await self._transport.close()
+        self.is_closed = True
+        async with self._connecting:
+            if self._transport:
+                await self._transport.close()
 
     def close_soon(self) -> None:
         if self._pid == os.getpid() and self._loop.is_running():
@@ -126,16 +133,30 @@ class Caller:
             encoded = msgspec.json.encode({name: value for name, value in body.items() if value is not None})
         except UnicodeEncodeError as error:
             raise QuarryError("InvalidArgument", f"a name is not valid Unicode: {error}") from error
-        call = Call(operation, bucket, encoded, node)
+        call = Call(operation, bucket, encoded, node, set())
         connections = self._current_connections()
         transport = await connections.transport()
 
         async def attempt(number: int) -> tuple[AnyReply, str | None]:
+            if connections.is_closed:
+                raise QuarryError("ClientClosed", "the client was closed during the call")
             response = await transport.send(call, number)
             return _decoded(response, kind), response.node
 
+        now = asyncio.get_running_loop().time
+        began = now()
         async with connections.places:
-            reply, node = await _retried(attempt, self.timeout, attempts)
+            # The wait for a place counts only since the last answer, so a long queue that moves is served.
+            deadline = max(began, connections.answered_at) + self.timeout
+            if attempts and connections.given_up and connections.given_up[0] > began:
+                raise Unavailable(*connections.given_up[1].args)
+            try:
+                reply, node = await _retried(attempt, self.timeout, deadline, attempts)
+            except Unavailable as error:
+                if attempts and attempts > 1:
+                    connections.given_up = now(), error
+                raise
+            connections.answered_at, connections.given_up = now(), None
         if reply.session is not None and reply.index >= self.index:
             self.index, self.session = reply.index, reply.session
         return reply, node
@@ -168,25 +189,27 @@ def _decoded(response: Response, kind: type[AnyReply]) -> AnyReply:
     raise (SnapshotLost if code == "PinLost" else QuarryError)(code, reply.message)
 
 
-async def _retried(attempt: Callable[[int], Awaitable[T]], timeout: float, attempts: int | None) -> T:
+async def _retried(attempt: Callable[[int], Awaitable[T]], timeout: float, deadline: float,
+                   attempts: int | None) -> T:
     """Tries again at once after a first failure, and then after growing pauses.
 
     An attempt that has been silent for a quarter of the timeout gets a rival, and the first answer counts.
     """
     now = asyncio.get_running_loop().time
-    deadline = now() + timeout
     failure = Unavailable("Unavailable", f"no answer in {timeout:g} s")
     pause = 0.0
     running: set[asyncio.Future[T]] = set()
     try:
         for number in itertools.islice(itertools.count(), attempts):
-            if number and now() >= deadline:
+            if now() >= deadline:
                 break
             running.add(asyncio.ensure_future(attempt(number)))
             done, _ = await asyncio.wait(running, timeout=min(timeout / 4, deadline - now()),
                                          return_when=asyncio.FIRST_COMPLETED)
             for task in done:
                 running.remove(task)
+                if task.cancelled():  # By a pool that was closed. The caller's own would end the wait above.
+                    continue
                 try:
                     return task.result()
                 except Unavailable as error:
@@ -199,7 +222,8 @@ async def _retried(attempt: Callable[[int], Awaitable[T]], timeout: float, attem
         _abandon(running)
 
 
-async def in_parallel(work: Callable[[T], Awaitable[R]], items: Iterable[T]) -> list[R]:
+async def in_parallel(work: Callable[[T], Awaitable[R]], items: Iterable[T],
+                      at_once: int = PARALLEL_CALLS) -> list[R]:
     """The results in the items' order. The first failure ends the rest."""
     waiting = list(enumerate(items))
     if len(waiting) == 1:
@@ -211,7 +235,7 @@ async def in_parallel(work: Callable[[T], Awaitable[R]], items: Iterable[T]) -> 
         for position, item in queue:
             results[position] = await work(item)
 
-    workers = [asyncio.ensure_future(worker()) for _ in waiting[:PARALLEL_CALLS]]
+    workers = [asyncio.ensure_future(worker()) for _ in waiting[:at_once]]
     try:
         await asyncio.gather(*workers)
     finally:

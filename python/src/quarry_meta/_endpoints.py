@@ -34,6 +34,8 @@ class Call(NamedTuple):
     body: bytes
     node: str | None
     """The node that must answer, as a response named it."""
+    tried: set[str]
+    """The nodes to which its attempts have gone."""
 
 
 class Response(NamedTuple):
@@ -135,7 +137,7 @@ class Nodes:
 
 
 class _NodeTransport:
-    """Keeps to the node that last answered. Each further attempt goes to the next."""
+    """Asks the nodes in turn. One that answers moves to the front, and one that does not to the back."""
 
     def __init__(self, nodes: Nodes) -> None:
         headers = {"Content-Type": "application/json"}
@@ -149,11 +151,26 @@ class _NodeTransport:
             self._tls = {"ssl": ssl.create_default_context(cafile=folder / "ca.pem"),
                          "server_hostname": _NAME_OF_ANY_NODE}
         self._urls = [f"{'https' if self._tls else 'http'}://{address}" for address in nodes.addresses]
-        self._preferred = random.SystemRandom().randrange(len(self._urls))
+        random.SystemRandom().shuffle(self._urls)  # Neighbours in the list often fail together.
         self._http = aiohttp.ClientSession(headers=headers)
 
     async def send(self, call: Call, attempt: int) -> Response:
-        url = call.node or self._urls[(self._preferred + attempt) % len(self._urls)]
+        if call.node:
+            return await self._post(call, call.node)
+        if call.tried.issuperset(self._urls):
+            call.tried.clear()
+        url = next(url for url in self._urls if url not in call.tried)
+        call.tried.add(url)
+        has_answered = False
+        try:
+            response = await self._post(call, url)
+            has_answered = response.status not in _PASSING_FAILURES
+            return response
+        finally:
+            self._urls.remove(url)
+            self._urls.insert(0 if has_answered else len(self._urls), url)
+
+    async def _post(self, call: Call, url: str) -> Response:
         try:
             async with self._http.post(f"{url}/v1/{call.operation}", data=call.body, allow_redirects=False,
                                        **self._tls) as response:
@@ -162,8 +179,6 @@ class _NodeTransport:
             if call.node and isinstance(error, OSError) and error.errno == errno.ECONNREFUSED:
                 raise SnapshotLost("PinLost", f"{url} has stopped") from error
             raise Unavailable("Unavailable", f"{url}: {error}") from error
-        if response.status not in _PASSING_FAILURES and not call.node:
-            self._preferred = self._urls.index(url)
         return Response(response.status, body, url)
 
     async def close(self) -> None:

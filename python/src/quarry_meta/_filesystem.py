@@ -7,7 +7,8 @@ import weakref
 from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
-from contextlib import suppress
+from contextlib import aclosing, suppress
+from functools import partial
 from glob import has_magic
 from operator import itemgetter
 from typing import Any, TypeVar
@@ -20,15 +21,14 @@ from . import _fork, _infos
 from ._calls import Caller, in_parallel
 from ._client import stat, stat_many
 from ._endpoints import BUCKET_NAME
-from ._globs import Glob
+from ._globs import Glob, JustMatched, root_of
 from ._infos import Info
+from ._removals import SparingFileSystem
 from ._routing import Routing
 from ._views import View, at_one_index
 
 T = TypeVar("T")
 
-# The listings cache holds what globs found in a directory under the key (_MATCHES, directory).
-_MATCHES = "matches"
 # split_path would take longer than the stat.
 _PATH_OF_A_FILE = re.compile(r"(?:(?:s3a?|quarry)://)?([^/:]+)/(.*[^/])", re.DOTALL)
 _name = itemgetter("name")
@@ -41,13 +41,17 @@ def register() -> None:
         fsspec.register_implementation(protocol, QuarryFileSystem, clobber=True)
 
 
-def _omit_if_absent(error: OSError) -> None:
-    """fsspec takes every error for an absence, so an outage would look like an empty directory."""
-    if not isinstance(error, (FileNotFoundError, PermissionError)):
-        raise error
+def _ask_for_errors(request: Any, **_: Any) -> None:
+    """The proxy then sends a failed listing's reply, where for s3fs it closes the connection."""
+    request.headers["User-Agent"] += b" quarry-meta"
 
 
-class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
+def _is_subfolder(info: Info) -> bool:
+    """A directory with an empty name counts as a file, as in fsspec's walk."""
+    return info["type"] == "directory" and not info["name"].endswith("/")
+
+
+class QuarryFileSystem(SparingFileSystem):
     """An S3FileSystem, with the same options and answers, that asks listeners about complete buckets.
 
     Whatever listeners do not answer is left to s3fs, as are all data and all writes.
@@ -56,6 +60,21 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
     protocol = (*S3FileSystem.protocol, "quarry")
     _routing: Routing | None = None
     _pid: int
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self._just_matched = JustMatched()
+
+    async def _lsdir(self, path: str, refresh: bool = False, max_items: int | None = None,
+                     delimiter: str = "/", prefix: str = "", versions: bool = False) -> list[Info]:
+        infos: list[Info] = await super()._lsdir(path, refresh, max_items, delimiter, prefix, versions)
+        if not (prefix or versions or max_items) and (notes := self._notes()):
+            if delimiter:
+                notes.note_folder(path, infos, refresh)
+            else:
+                children = _infos.by_parent(infos)
+                self._keep_tree(children, _infos.directories_above(children, path))
+        return infos
 
     async def _iterdir(self, bucket: str, max_items: int | None = None, delimiter: str = "/",
                        prefix: str = "", versions: bool = False) -> AsyncIterator[Info]:
@@ -72,15 +91,20 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
                 yield info
 
     async def _find(self, path: str, maxdepth: int | None = None, withdirs: bool | None = None,
-                    detail: bool = False, prefix: str = "", **kwargs: Any) -> Any:
+                    detail: bool = False, prefix: str = "", for_glob: bool = False, **kwargs: Any) -> Any:
         path = self._strip_protocol(path)
         bucket, key, _ = self.split_path(path)
         listing = None
-        if not maxdepth and kwargs.keys() <= {"refresh"} and not key.startswith("/"):
+        is_plain = bucket and kwargs.keys() <= {"refresh"} and not key.startswith("/")
+        if is_plain and not maxdepth:
             start = (key and key + "/") + (prefix or "")
             listing = await self._read_whole(bucket, start, lambda view: view.list({"prefix": start}))
-        elif maxdepth and maxdepth > 1 and not (prefix or kwargs):
-            await self._list_ahead(path, maxdepth)
+        elif is_plain and maxdepth and maxdepth >= 1 and (for_glob or not prefix):
+            found = await self._below(path, maxdepth, bool(withdirs), prefix, bool(kwargs.get("refresh")))
+            if found and withdirs and not for_glob:
+                found[path] = await self._info(path)
+            if found or for_glob:
+                return {name: found[name] for name in sorted(found)} if detail else sorted(found)
         if listing is None:
             return await super()._find(path, maxdepth, withdirs, detail, prefix, **kwargs)
         # s3fs's own code takes quadratic time in the number of a directory's subdirectories.
@@ -92,24 +116,68 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
         children = _infos.by_parent(infos)
         directories = _infos.directories_above(children, path)
         if not prefix:
-            self._cache_tree(children, directories)
+            self._keep_tree(children, directories)
         if withdirs:
             infos = sorted(infos + directories, key=_name)
         return dict(zip(map(_name, infos), infos)) if detail else list(map(_name, infos))
 
     find = sync_wrapper(_find)
 
-    async def _walk(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> AsyncIterator[Any]:
-        """fsspec passes no handler on to subdirectories, so each gets this default."""
-        async for step in super()._walk(path, maxdepth, **{"on_error": _omit_if_absent, **kwargs}):
-            yield step
+    async def _below(self, root: str, depth: int, withdirs: bool, prefix: str,
+                     refresh: bool) -> dict[str, Info]:
+        """What fsspec's walk finds, but in parallel, and at one index unless s3fs or the cache answers."""
+        bucket = root.partition("/")[0]
 
-    async def _isfile(self, path: str) -> bool:
-        try:
-            return bool((await self._info(path))["type"] == "file")
-        except OSError as error:
-            _omit_if_absent(error)
+        async def walk(list_folder: Callable[[str, str], Awaitable[list[Info]]]) -> dict[str, list[Info]]:
+            listings: dict[str, list[Info]] = {}
+            level, left = [root], depth
+            while level and left > 0:
+                start = "" if listings else prefix
+                listed = await in_parallel(lambda folder: list_folder(folder, start), level)
+                listings.update(zip(level, listed))
+                level = [info["name"] for infos in listed for info in infos if _is_subfolder(info)]
+                left -= 1
+            return listings
+
+        async def from_view(view: View, folder: str, start: str) -> list[Info]:
+            if not refresh and (cached := self.dircache.get(folder)) is not None:
+                return list(cached)
+            query = {"prefix": f"{folder}/{start}"[len(bucket) + 1:], "delimiter": "/"}
+            return sorted(_infos.of_listing(bucket, await view.list(query)), key=_name)
+
+        async def from_s3fs(folder: str, start: str) -> list[Info]:
+            with suppress(FileNotFoundError):
+                return await self._lsdir(folder, refresh, prefix=start)
+            return []
+
+        listings = await self._read_whole(bucket, f"{root}/"[len(bucket) + 1:],
+                                          lambda view: walk(partial(from_view, view)))
+        if listings is None:
+            listings = await walk(from_s3fs)
+        else:
+            for folder, infos in listings.items():
+                if not (prefix and folder == root):
+                    self._keep(folder, infos, refresh)
+        return {info["name"]: info for infos in listings.values() for info in infos
+                if withdirs or not _is_subfolder(info)}
+
+    async def _isdir(self, path: str) -> bool:
+        path = self._strip_protocol(path).strip("/")
+        if self._just_matched.take(path):
             return False
+        bucket, key, _ = self.split_path(path)
+        if self.dircache.use_listings_cache or not bucket or key.startswith("/"):
+            return bool(await super()._isdir(path))
+        # With no cache to fill, one entry is enough.
+        prefix = key and key + "/"
+        if page := await self._read(bucket, lambda caller: View(caller, bucket).first({"prefix": prefix})):
+            return bool(page.objects or not key)
+        with suppress(FileNotFoundError):
+            async with aclosing(S3FileSystem._iterdir(self, bucket, prefix=prefix)) as entries:
+                return await anext(entries, None) is not None or not key
+        return False
+
+    isdir = sync_wrapper(_isdir)
 
     async def _info(self, path: str, bucket: str | None = None, key: str | None = None, refresh: bool = False,
                     version_id: str | None = None) -> Info:
@@ -166,18 +234,29 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
         return sum(sizes.values()) if total else sizes
 
     async def _glob(self, path: str, maxdepth: int | None = None, **kwargs: Any) -> Any:
-        bucket, _, pattern = self._strip_protocol(path).partition("/")
+        whole, detail = self._strip_protocol(path), kwargs.pop("detail", False)
+        if not has_magic(whole):
+            return await super()._glob(path, maxdepth=maxdepth, detail=detail, **kwargs)
+        bucket, _, pattern = whole.partition("/")
         folder, _, last = pattern.rpartition("/")
         is_one_listing = last == "*" and not has_magic(folder)
-        is_plain = all(pattern.split("/")) and "?versionId=" not in pattern
-        if (has_magic(pattern) and is_plain and not is_one_listing
-                and maxdepth is None and kwargs.keys() <= {"detail", "refresh"}):
+        is_plain = (all(pattern.split("/")) and "?versionId=" not in pattern and maxdepth is None
+                    and kwargs.keys() <= {"refresh"})
+        matches = None
+        # A cache needs whole listings, and a node's pattern gives only the matches.
+        if is_plain and not is_one_listing and not self.dircache.use_listings_cache:
             glob = Glob(bucket, pattern, only_directories=path.endswith("/"))
             matches = await self._read_whole(bucket, glob.prefix, glob.read)
-            if matches is not None:
-                self._cache_matches(glob, matches)
-                return matches if kwargs.get("detail") else list(matches)
-        return await super()._glob(path, maxdepth=maxdepth, **kwargs)
+        if matches is None:
+            # Only "**" can match the folder at which a glob begins.
+            matches = await super()._glob(path, maxdepth=maxdepth, detail=True, for_glob="**" not in pattern,
+                                          **kwargs)
+        if is_plain and not is_one_listing:
+            await self._note_glob(whole + "/" * path.endswith("/"), matches, bool(kwargs.get("refresh")))
+        # Without directories, a match may be a file that has a directory's name.
+        if kwargs.get("withdirs", True) and not self.dircache.use_listings_cache:
+            self._just_matched.add(matches)
+        return matches if detail else list(matches)
 
     def _open(self, path: str, mode: str = "rb", *args: Any, **kwargs: Any) -> Any:
         # fsspec expects the refusal here. s3fs leaves it to the upload, and sends an empty file regardless.
@@ -202,37 +281,30 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
     async def _read_whole(self, bucket: str, prefix: str, read: Callable[[View], Awaitable[T]]) -> T | None:
         return await self._read(bucket, lambda caller: at_one_index(caller, bucket, prefix, read))
 
-    # The listings cache
+    # The listings cache, or else the notes for removals
 
-    def _cache_tree(self, children: dict[str, list[Info]], directories: list[Info]) -> None:
+    def _keep(self, folder: str, infos: list[Info], replace: bool) -> None:
+        if replace:
+            self.dircache.pop(folder, None)
+        if infos and folder not in self.dircache:
+            self.dircache[folder] = infos
+        if notes := self._notes():
+            notes.note_folder(folder, infos, replace)
+
+    def _keep_tree(self, children: dict[str, list[Info]], directories: list[Info]) -> None:
         """Each directory gets the listing that ls would give."""
         subdirectories = _infos.by_parent(directories)
         for name in map(_name, directories):
-            self.dircache[name] = sorted(children.get(name, []) + subdirectories.get(name, []), key=_name)
+            self._keep(name, sorted(children.get(name, []) + subdirectories.get(name, []), key=_name), False)
 
-    async def _list_ahead(self, path: str, depth: int) -> None:
-        """Fills the cache in parallel for s3fs's walk, which lists one directory at a time."""
-        cache = self.dircache
-        if cache.use_listings_cache and not cache.max_paths and cache.listings_expiry_time is None:
-            level = [path]
-            with suppress(OSError):  # The walk decides what it means.
-                while level and depth > 0:
-                    depth -= 1
-                    level = [info["name"] for infos in await in_parallel(self._lsdir, level) for info in infos
-                             if info["type"] == "directory" and not info["name"].endswith("/")]
-
-    def _cache_matches(self, glob: Glob, matches: dict[str, Info]) -> None:
-        """s3fs's glob caches whole directories, on which a job's next call for each file relies."""
-        for parent, infos in _infos.by_parent(matches.values()).items():
-            self.dircache.pop(parent, None)  # It may be too old to have them.
-            self.dircache.pop((_MATCHES, parent), None)
-            if glob.is_cached_by_s3fs(parent):  # Otherwise it would hide writes that s3fs shows.
-                self.dircache[_MATCHES, parent] = dict(zip(map(_name, infos), infos))
+    async def _note_glob(self, pattern: str, matches: dict[str, Info], replace: bool) -> None:
+        root = root_of(pattern)
+        # As in s3fs, an empty folder is not remembered, so a job may wait for its first files.
+        if (notes := self._notes()) and (matches or await self._isdir(root)):
+            notes.note_glob(root, pattern, _infos.by_parent(matches.values()), replace)
 
     def _is_cached(self, path: str) -> bool:
-        parent = self._parent(path)
-        return (path in self.dircache or parent in self.dircache
-                or path in self.dircache.get((_MATCHES, parent), ()))
+        return path in self.dircache or self._parent(path) in self.dircache
 
     def _ls_from_cache(self, path: str) -> Any:
         if path.rstrip("/") not in self.dircache:
@@ -242,16 +314,11 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
                 place = bisect_left(listed, path, key=_name)
                 if same := [info for info in listed[place:place + 2] if info["name"] == path]:
                     return same
-            elif info := self.dircache.get((_MATCHES, parent), {}).get(path):
-                return [info]
         return super()._ls_from_cache(path)
 
     def invalidate_cache(self, path: str | None = None) -> None:
         super().invalidate_cache(path)
-        path = path and self._strip_protocol(path)
-        while path:
-            self.dircache.pop((_MATCHES, path), None)
-            path = self._parent(path)
+        self._just_matched.clear()
 
     # Forks, after which s3fs refuses every call
 
@@ -269,9 +336,12 @@ class QuarryFileSystem(S3FileSystem):  # type: ignore[misc]
         s3 = await super().set_session(*args, **kwargs)
         if s3 is not known:
             _fork.protect(s3)
+            s3.meta.events.register("before-send.s3.ListObjectsV2", _ask_for_errors)
             if loop:
                 _process_of_loop[loop] = os.getpid()
         return s3
+
+    connect = sync_wrapper(set_session)
 
     @staticmethod
     def close_session(loop: Any, s3: Any) -> None:

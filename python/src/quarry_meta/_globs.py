@@ -5,6 +5,8 @@ then decides.
 """
 
 import re
+import time
+from dataclasses import dataclass
 from itertools import chain
 
 from fsspec.utils import glob_translate
@@ -18,6 +20,8 @@ _MAGIC = re.compile(r"[*?[]")
 # In brackets, a "]" that comes first, or after the "!", is a member.
 _TOKEN = re.compile(r"\[!?+\]?+[^\]]*\]|.", re.DOTALL)
 _MOST_MEMBERS = 32
+_MATCH_LASTS_S = 2
+_GLOBS_AT_ONCE = 64
 
 
 class _MatchesDirectories(Exception):
@@ -33,13 +37,7 @@ class Glob:
         self._may_match_directories = only_directories
         self._directory_suffix = "/" if only_directories or self._names[-1] == "**" else ""
         self.prefix = _stem(pattern)
-        self._root, _, self._stem_of_name = f"{bucket}/{self.prefix}".rpartition("/")
-
-    def is_cached_by_s3fs(self, directory: str) -> bool:
-        """s3fs caches no listing that the start of a name narrows, nor a bucket's from a deep one."""
-        if "**" in self._names:
-            return not self._stem_of_name and "/" in directory and len(directory) >= len(self._root)
-        return not self._stem_of_name or directory != self._root
+        self._root = root_of(f"{bucket}/{pattern}")
 
     async def read(self, view: View) -> dict[str, Info]:
         """In order. A directory hides a file of the same name, as in s3fs."""
@@ -88,6 +86,51 @@ class Glob:
         last = self._names[-1]
         pattern += last if last == "**" else "".join(map(_for_node, _TOKEN.findall(last))) + "{,/**}"
         return {"prefix": self.prefix, "glob": pattern}
+
+
+@dataclass
+class _Matches:
+    files: set[str]
+    used_at: float
+
+
+class JustMatched:
+    """The files of recent globs. fsspec asks `isdir` of each match in turn, which would cost a request each.
+
+    A match answers once, and only while those questions keep coming.
+    """
+
+    def __init__(self) -> None:
+        self._globs: list[_Matches] = []
+
+    def add(self, matches: dict[str, Info]) -> None:
+        recent = self._recent()[-_GLOBS_AT_ONCE:]
+        files = {name for name, info in matches.items() if info["type"] == "file"}
+        directories = matches.keys() - files
+        for earlier in recent:
+            earlier.files -= directories
+        self._globs = [*recent, _Matches(files, time.monotonic())]
+
+    def take(self, path: str) -> bool:
+        self._globs = self._recent()
+        for glob in reversed(self._globs):
+            if path in glob.files:
+                glob.files.remove(path)
+                glob.used_at = time.monotonic()
+                return True
+        return False
+
+    def clear(self) -> None:
+        self._globs = []
+
+    def _recent(self) -> list[_Matches]:
+        oldest = time.monotonic() - _MATCH_LASTS_S
+        return [glob for glob in self._globs if glob.files and glob.used_at > oldest]
+
+
+def root_of(pattern: str) -> str:
+    """The folder in which the first wildcard is."""
+    return _stem(pattern).rpartition("/")[0]
 
 
 def _stem(pattern: str) -> str:

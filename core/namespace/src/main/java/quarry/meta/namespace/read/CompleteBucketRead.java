@@ -39,7 +39,7 @@ final class CompleteBucketRead implements Read {
         .setIndex(index)
         .setError(ErrorCode.PRECONDITION_FAILED)
         .setCause(Cause.BUCKET_NOT_COMPLETE)
-        .setMessage("the bucket is not marked complete, so only the store can answer for it")
+        .setMessage("the bucket is unknown or not marked complete, so only the store can answer")
         .build();
   }
 }

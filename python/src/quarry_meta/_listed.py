@@ -1,0 +1,125 @@
+"""What a job's listings have shown it, by which a removal tells the files that came later."""
+
+import re
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping
+from dataclasses import dataclass, field
+from operator import itemgetter
+
+from fsspec.utils import glob_translate
+
+from ._infos import Info
+
+Types = dict[str, str]
+"""The type of each of a folder's entries, by its path."""
+_name_and_type = itemgetter("name", "type")
+
+
+@dataclass
+class _Listing:
+    """One listing or glob, by folder. A folder that is left out had no entry that it covers."""
+
+    covers: Callable[[str], object]
+    first: dict[str, Types]
+    latest: dict[str, Types]
+    forgotten: set[str] = field(default_factory=set)
+
+    def lacked(self, path: str, is_folder: bool) -> bool:
+        folder = _parent(path)
+        if path.endswith("/"):  # A pattern can match a folder's marker, which no glob at that depth lists.
+            return False
+        return (folder not in self.forgotten and path not in self.first.get(folder, ())
+                and bool(self.covers(path) or is_folder and self.covers(path + "/")))
+
+
+class Listed:
+    """As in s3fs's cache, a folder's first listing counts until it is forgotten. It answers no read."""
+
+    def __init__(self) -> None:
+        # By the folder at which they begin, and then by their pattern, which is empty for a whole folder.
+        self._listings: dict[str, dict[str, _Listing]] = {}
+        self._used: dict[str, set[str]] = defaultdict(set)
+
+    def note_folder(self, folder: str, infos: list[Info], replace: bool) -> None:
+        if replace:
+            self._listings.get(folder, {}).pop("", None)
+        if infos:
+            self._note(folder, "", lambda path: _parent(path) == folder, {folder: infos})
+
+    def note_glob(self, root: str, pattern: str, matches: Mapping[str, list[Info]], replace: bool) -> None:
+        if replace:
+            for folder in {root, *matches}:
+                self._listings.pop(folder, None)
+        self._note(root, pattern, re.compile(glob_translate(pattern)).match, matches)
+
+    def _note(self, root: str, pattern: str, covers: Callable[[str], object],
+              by_folder: Mapping[str, list[Info]]) -> None:
+        shown = {folder: dict(map(_name_and_type, infos)) for folder, infos in by_folder.items()}
+        listings = self._listings.setdefault(root, {})
+        listing = listings.setdefault(pattern, _Listing(covers, dict(shown), shown))
+        listing.latest = shown
+        listing.first.update({folder: shown[folder] for folder in listing.forgotten & shown.keys()})
+        listing.forgotten.clear()
+
+    def note_use(self, path: str) -> None:
+        """The job has read, copied or written this file."""
+        if self._late_parts(path, ""):
+            self._used[_parent(path)].add(path)
+
+    def forget(self, path: str | None) -> None:
+        """This folder and those that hold it, or everything."""
+        if path is None:
+            self._listings.clear()
+            self._used.clear()
+            return
+        folders = [path, *_ancestors(path)]
+        for depth, root in enumerate(folders, 1):
+            self._used.pop(root, None)
+            listings = self._listings.get(root, {})
+            listings.pop("", None)
+            for listing in list(listings.values()):
+                listing.forgotten.update(folders[:depth])
+                for folder in folders[:depth]:
+                    listing.first.pop(folder, None)
+            if not listings:
+                self._listings.pop(root, None)
+
+    def removable(self, root: str, paths: list[str]) -> list[str]:
+        """Of a pattern's matches below `root`, all but the files that came after a listing and are unused.
+
+        One that only a later listing has shown may or may not have been dealt with, so it is refused.
+        """
+        chosen = []
+        for path in paths:
+            late = self._late_parts(path, root)
+            if not late or path in self._used.get(_parent(path), ()):
+                chosen.append(path)
+            elif all(map(self._shown_type, late)) and self._shown_type(path) != "directory":
+                raise OSError(f"nothing was removed, since {path} arrived after its folder was first listed,"
+                              " and has not been read or copied. Name the files to remove, or call"
+                              " invalidate_cache() to remove all that match")
+        return chosen
+
+    def _late_parts(self, path: str, root: str) -> list[str]:
+        """Those of the path and its folders below `root` that a listing would have shown, if there."""
+        return [part for part in (path, *_ancestors(path)) if len(part) > len(root)
+                and any(listing.lacked(part, part != path) for listing in self._above(part))]
+
+    def _shown_type(self, path: str) -> str | None:
+        folder = _parent(path)
+        return next((shown[folder][path] for listing in self._above(path)
+                     for shown in (listing.latest, listing.first) if path in shown.get(folder, ())), None)
+
+    def _above(self, path: str) -> Iterator[_Listing]:
+        for root in _ancestors(path):
+            if listings := self._listings.get(root):
+                yield from list(listings.values())  # A file that is closed forgets from its own thread.
+
+
+def _parent(path: str) -> str:
+    return path.rpartition("/")[0]
+
+
+def _ancestors(path: str) -> Iterator[str]:
+    while path := _parent(path):
+        yield path

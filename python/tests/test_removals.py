@@ -1,0 +1,194 @@
+"""Moves and removals by a pattern, while another job writes."""
+
+import errno
+import random
+
+import pytest
+from cluster import KEY
+from s3fs import S3FileSystem
+from test_same_as_s3fs import WILDCARDS, namespace
+
+from quarry_meta import QuarryFileSystem
+
+
+@pytest.fixture
+def other(cluster, bucket):
+    """Another job, whose paths begin in the bucket. Each file holds its first name."""
+    store = S3FileSystem(endpoint_url=cluster.store, **KEY, use_listings_cache=False)
+
+    class Other:
+        def write(self, *keys, data=None):
+            for key in keys:
+                store.call_s3("put_object", Bucket=bucket, Key=key, Body=(data or key).encode())
+
+        def keys(self):
+            return [path.partition("/")[2] for path in store.find(bucket)]
+
+        def read(self, key):
+            return store.cat_file(f"{bucket}/{key}").decode()
+
+    return Other()
+
+
+def after_each_copy(monkeypatch, action):
+    call_s3 = S3FileSystem._call_s3
+
+    async def call(self, method, *args, **kwargs):
+        reply = await call_s3(self, method, *args, **kwargs)
+        if method == "copy_object":
+            await action(lambda **put: call_s3(self, "put_object", Bucket=kwargs["Bucket"], **put))
+        return reply
+
+    monkeypatch.setattr(S3FileSystem, "_call_s3", call)
+
+
+@pytest.mark.parametrize("cache", [None, False, True])
+@pytest.mark.parametrize("source", ["in/*.csv", "in/p*", "in/**", "in"])
+def test_a_move_leaves_what_arrived_meanwhile(cluster, bucket, other, monkeypatch, cache, source):
+    other.write("in/p1.csv")
+    after_each_copy(monkeypatch, lambda put: put(Key="in/p2.csv"))
+    fs = QuarryFileSystem(**cluster.options(use_listings_cache=cache))
+    fs.mv(f"{bucket}/{source}", f"{bucket}/done/", recursive=source == "in")
+    moved, left = other.keys()
+    assert (other.read(moved), left) == ("in/p1.csv", "in/p2.csv")
+
+
+@pytest.mark.parametrize("has_conditions", [True, False])
+def test_a_move_leaves_a_file_that_was_replaced_meanwhile(fs, bucket, other, monkeypatch, has_conditions):
+    other.write("a")
+    after_each_copy(monkeypatch, lambda put: put(Key="a", Body=b"newer"))
+    call_s3 = S3FileSystem._call_s3
+
+    async def call(self, method, *args, **kwargs):
+        if "IfMatch" in kwargs and not has_conditions:
+            raise OSError(errno.ENOSYS, "not implemented")
+        return await call_s3(self, method, *args, **kwargs)
+
+    monkeypatch.setattr(S3FileSystem, "_call_s3", call)
+    fs.mv(f"{bucket}/a", f"{bucket}/b")
+    fs.mv(f"{bucket}/b", f"{bucket}/c")
+    assert {key: other.read(key) for key in other.keys()} == {"a": "newer", "c": "a"}
+
+
+@pytest.mark.parametrize("source, target, options, expected", [
+    ("d", "to", {"recursive": True}, ["to/", "to/[a]", "to/a", "to/e/", "to/e/a"]),
+    ("d", "to", {"recursive": True, "maxdepth": 1}, ["d/", "d/e/", "d/e/a", "to/[a]", "to/a"]),
+    ("d/*", "to/", {}, ["d/", "d/e/", "d/e/a", "to/[a]", "to/a"]),
+    ("d/???", "to/", {}, ["d/", "d/a", "d/e/", "d/e/a", "to/[a]"]),
+    ("d/a", "d/b", {}, ["d/", "d/[a]", "d/b", "d/e/", "d/e/a"]),
+    ("d/*", "d/", {}, ["d/", "d/[a]", "d/a", "d/e/", "d/e/a"]),
+    ("d", "to", {}, ["d/", "d/[a]", "d/a", "d/e/", "d/e/a"]),
+])
+def test_a_move_removes_exactly_what_it_copied(fs, bucket, other, source, target, options, expected):
+    other.write("d/", "d/[a]", "d/a", "d/e/", "d/e/a")
+    fs.mv(f"{bucket}/{source}", f"{bucket}/{target}", **options)
+    assert other.keys() == expected
+
+
+@pytest.mark.parametrize("sources, targets", [(["d/a", "e/a"], ["a", "a"]), (["d/a", "e/a"], ["e/a", "d/a"])])
+def test_a_move_in_which_files_would_meet_is_refused(fs, bucket, other, sources, targets):
+    other.write(*sources)
+    with pytest.raises(ValueError, match="nothing was moved"):
+        fs.mv([f"{bucket}/{key}" for key in sources], [f"{bucket}/{key}" for key in targets])
+    assert [other.read(key) for key in other.keys()] == sources
+
+
+def test_a_removal_keeps_to_its_depth(fs, bucket, other):
+    other.write("d/a", "d/e/a")
+    fs.rm(f"{bucket}/d", recursive=True, maxdepth=1)
+    assert other.keys() == ["d/e/a"]
+
+
+LOOKS = {
+    "walk": lambda fs, b, pattern: list(fs.walk(f"{b}/in")),
+    "find": lambda fs, b, pattern: fs.find(f"{b}/in"),
+    "glob": lambda fs, b, pattern: fs.glob(pattern),
+    "cat": lambda fs, b, pattern: fs.cat(pattern),
+    "copy": lambda fs, b, pattern: fs.copy(pattern, f"{b}/copies/"),
+}
+
+
+@pytest.mark.parametrize("cache", [None, True])
+@pytest.mark.parametrize("look", LOOKS)
+@pytest.mark.parametrize("pattern", ["in/1/*", "in/1/*.csv", "in/*/*.csv"])
+def test_a_removal_spares_what_came_after_a_listing(cluster, bucket, other, cache, look, pattern):
+    fs = QuarryFileSystem(**cluster.options(use_listings_cache=cache))
+    other.write("in/1/old.csv", "in/2/mark")
+    LOOKS[look](fs, bucket, f"{bucket}/{pattern}")
+    other.write("in/1/new.csv", "in/2/new.csv", "in/3/new.csv")
+    fs.rm(f"{bucket}/{pattern}")
+    assert [key for key in other.keys() if key.startswith("in/")] == [
+        "in/1/new.csv", "in/2/mark", "in/2/new.csv", "in/3/new.csv"]
+
+
+def test_a_file_that_only_a_later_listing_showed_is_removed_once_it_is_read(fs, bucket, other):
+    pattern = f"{bucket}/in/*.csv"
+    other.write("in/old.csv")
+    fs.cat(pattern)
+    other.write("in/new.csv")
+    assert len(fs.glob(pattern)) == 2
+    with pytest.raises(OSError, match="nothing was removed, since .*new.csv arrived"):
+        fs.rm(pattern)
+    assert other.keys() == ["in/new.csv", "in/old.csv"]
+    fs.read_text(f"{bucket}/in/new.csv")
+    fs.rm(pattern)
+    assert other.keys() == []
+
+
+@pytest.mark.parametrize("removal", [
+    lambda fs, b: fs.rm([f"{b}/in/new", f"{b}/in/*"]),
+    lambda fs, b: fs.rm(f"{b}/in", recursive=True),
+    lambda fs, b: (fs.invalidate_cache(f"{b}/in"), fs.rm(f"{b}/in/*")),
+    lambda fs, b: (fs.ls(f"{b}/in", refresh=True), fs.rm(f"{b}/in/*")),
+    lambda fs, b: (fs.pipe(f"{b}/in/own", b""), fs.rm(f"{b}/in/*")),
+])
+def test_nothing_is_spared_that_s3fs_removes(fs, bucket, other, removal):
+    other.write("in/old")
+    fs.ls(f"{bucket}/in")
+    other.write("in/new")
+    removal(fs, bucket)
+    assert other.keys() == []
+
+
+def test_a_new_folder_that_a_pattern_names_is_not_spared(fs, bucket, other):
+    other.write("old")
+    fs.ls(bucket)
+    other.write("in/new")
+    fs.rm(f"{bucket}/in/*")
+    assert other.keys() == ["old"]
+
+
+def test_a_job_may_wait_for_files_and_remove_them(fs, bucket, other):
+    pattern = f"{bucket}/in/*.csv"
+    for _ in range(2):
+        assert fs.glob(pattern) == []
+        other.write("in/a.csv")
+        assert fs.glob(pattern)
+        fs.rm(pattern)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_with_no_other_writer_nothing_is_spared(cluster, fs, new_bucket, monkeypatch, seed):
+    rng = random.Random(seed)
+    bucket = new_bucket(key for key in namespace(rng) if not key.startswith("/"))
+    stock = S3FileSystem(**cluster.options(use_listings_cache=False))
+    removed = []
+
+    async def note(paths):
+        removed.extend(paths)
+        return []
+
+    def pattern():
+        return "/".join([bucket, *rng.choices(WILDCARDS[:8] + ["a", "b"], k=rng.randint(0, 2)),
+                         rng.choice(WILDCARDS[:8])])
+
+    monkeypatch.setattr(fs, "_bulk_delete", note)
+    for _ in range(20):
+        fs.invalidate_cache()
+        removed.clear()
+        fs.glob(pattern() + rng.choice(["", "/"]))
+        rng.choice([fs.ls, fs.find, fs.isdir])(bucket)
+        chosen, recursive = pattern(), rng.random() < 0.3
+        if stock.glob(chosen):
+            fs.rm(chosen, recursive=recursive)
+            assert removed == stock.expand_path(chosen, recursive=recursive), chosen
