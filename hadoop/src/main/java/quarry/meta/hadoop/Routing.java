@@ -3,6 +3,9 @@ package quarry.meta.hadoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.s3a.S3AFileSystem;
@@ -26,6 +29,13 @@ final class Routing implements AutoCloseable {
   /** As long as the proxy remembers a refusal. */
   private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(3);
 
+  private static final Executor AFTER_INTERVAL =
+      CompletableFuture.delayedExecutor(
+          RECHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS, Workers.ENDPOINTS);
+
+  /** Another store may log and bill each question, so an idle job asks it less often. */
+  private static final Duration IDLE_RECHECK_OF_ENDPOINT = Duration.ofMinutes(1);
+
   private final SharedClient client;
   private final Session session;
   private final String bucket;
@@ -33,7 +43,8 @@ final class Routing implements AutoCloseable {
   private final FileTree tree;
   private final AtomicBoolean isRechecking = new AtomicBoolean();
   private final AtomicBoolean refused = new AtomicBoolean();
-  private volatile long checkedNanos = System.nanoTime();
+  private volatile long quietUntilNanos = System.nanoTime();
+  private volatile boolean isClosed;
   private volatile @Nullable Endpoint unconfirmed;
 
   Routing(Settings settings, S3AFileSystem fs) throws IOException {
@@ -53,7 +64,7 @@ final class Routing implements AutoCloseable {
   <T> T route(Path path, FunctionRaisingIOE<FileTree, T> natively, CallableRaisingIOE<T> plainS3a)
       throws IOException {
     if (refused.get()) {
-      recheckIfDue();
+      quietUntilNanos = System.nanoTime();
       return plainS3a.apply();
     }
     try {
@@ -113,25 +124,40 @@ final class Routing implements AutoCloseable {
           "%s does not name the cluster of the seeds. If it is Quarry's endpoint, name it in %s"
               .formatted(endpoint.url(), Settings.SEEDS_ENDPOINT));
     }
+    quietUntilNanos = System.nanoTime() + IDLE_RECHECK_OF_ENDPOINT.toNanos();
+    scheduleRecheck();
   }
 
   private void onRefused(QuarryException refusal) {
     if (!refused.getAndSet(true)) {
       logPlainS3a(bucket, String.valueOf(refusal.getMessage()));
     }
+    scheduleRecheck();
   }
 
-  /** Does not wait, so a bucket that is on S3A does not depend on the cluster. */
-  private void recheckIfDue() {
-    if (System.nanoTime() - checkedNanos >= RECHECK_INTERVAL.toNanos()
-        && isRechecking.compareAndSet(false, true)) {
-      checkedNanos = System.nanoTime();
-      session
-          .async()
-          .list(firstKey())
-          .thenRunAsync(this::resumeIfConfirmed, Workers.ENDPOINTS)
-          .whenComplete((done, failure) -> isRechecking.set(false));
+  /**
+   * Invariant: while the bucket is refused, one check is scheduled or running. No call waits for
+   * it, so a bucket that is on S3A does not depend on the cluster.
+   */
+  private void scheduleRecheck() {
+    if (refused.get() && !isClosed && isRechecking.compareAndSet(false, true)) {
+      var unused =
+          CompletableFuture.supplyAsync(
+                  () -> !isClosed && System.nanoTime() - quietUntilNanos >= 0, AFTER_INTERVAL)
+              .thenCompose(isDue -> isDue ? recheck() : CompletableFuture.completedFuture(null))
+              .whenComplete(
+                  (done, failure) -> {
+                    isRechecking.set(false);
+                    scheduleRecheck();
+                  });
     }
+  }
+
+  private CompletableFuture<Void> recheck() {
+    return session
+        .async()
+        .list(firstKey())
+        .thenRunAsync(this::resumeIfConfirmed, Workers.ENDPOINTS);
   }
 
   private void resumeIfConfirmed() {
@@ -154,6 +180,7 @@ final class Routing implements AutoCloseable {
 
   @Override
   public void close() {
+    isClosed = true;
     client.release();
   }
 }

@@ -10,6 +10,7 @@ import static quarry.meta.acceptance.HadoopFiles.s3Reads;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.lang.reflect.Method;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -178,6 +179,30 @@ class ConnectorTest {
       mark(true);
 
       await().atMost(MixedCluster.PATIENCE).until(() -> !usesS3(files));
+    }
+  }
+
+  @Test
+  void anIdleFileSystemNoticesANewMark() throws IOException {
+    List<S3AFileSystem> opened = new ArrayList<>();
+    try {
+      while (opened.size() < 6) {
+        opened.add(HadoopFiles.open(bucket, settings));
+        assertThat(usesS3(opened.getLast())).isTrue();
+      }
+
+      mark(true);
+
+      // Each is asked only once, so no call of its own can have prompted a check.
+      var idle = opened.iterator();
+      await()
+          .pollInterval(Duration.ofSeconds(5))
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> !usesS3(idle.next()));
+    } finally {
+      for (S3AFileSystem files : opened) {
+        files.close();
+      }
     }
   }
 
