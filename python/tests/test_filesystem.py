@@ -90,7 +90,7 @@ def test_it_follows_a_buckets_mark(cluster, fs, new_bucket, s3_calls):
 def test_an_idle_jobs_first_read_after_the_mark_uses_listeners(cluster, fs, new_bucket, s3_calls):
     bucket = new_bucket(KEYS, complete=False)
     assert fs.du(bucket) == 3
-    cluster.call("update-bucket", bucket=bucket, complete=True)
+    cluster.mark(bucket)
     time.sleep(_routing._RECHECK_S)
     s3_calls.clear()
     assert (fs.du(bucket), s3_calls) == (3, [])
