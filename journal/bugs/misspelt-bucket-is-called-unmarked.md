@@ -1,7 +1,7 @@
 # A misspelt bucket is called unmarked
 
 - **Kind:** other
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** [a model-run review](../review-of-the-python-package.md)
 - **Cases:** none
 
