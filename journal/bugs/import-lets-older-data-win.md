@@ -45,3 +45,16 @@ These two are [assumptions](../assumptions.md):
 
 - Times that clients give are believed, [except during a migration](../import-order.md). If a client replaces an object with a record that it dates earlier, a row of the replaced object counts as newer.
 - A time from a wrong clock passes for a true one once the present has overtaken it.
+
+## An attempt at the rest
+
+[This patch](../import-spares-clients-records.patch) has imports leave receipts outside a migration too. There a row then replaces or removes only a record that an import wrote, and any other key is unsettled, with the advice to begin a migration.
+Imports of changes over earlier imports keep working. It is not in the product, for these reasons:
+
+- It refuses every newer row over a client's record outside a migration, which the manual allows. A record does not say when it was written, so a backdated put looks like any old object.
+  Of the 225 tests that were run, eight rely on that use and failed, as did the control of operator/import-guesses-at-ambiguous-times.
+- Nothing removes those receipts, since no `migration finish` follows. That is a row for each batch, on every node, even after the bucket is gone.
+- It does not cover a row that keeps the object and changes its fields, or a versioned bucket, where the put is hidden and not lost.
+
+Having the leader give each backdated put a `placedMs` would be exact, and was not built. It adds bytes to every record of a store that gives its own times, and refuses the same rows.
+`ImportOrderTest.outsideAMigrationNoRowReplacesABackdatedPutThatIsLaterThanItsFile` is expected to fail.

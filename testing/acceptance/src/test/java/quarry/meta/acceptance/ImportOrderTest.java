@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.ListQuery;
@@ -46,6 +47,19 @@ class ImportOrderTest {
     client = cluster.client();
     cli = new Cli(cluster.dir());
     bucket = cluster.newBucket();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/import-lets-older-data-win.md",
+      withExceptions = AssertionError.class)
+  void outsideAMigrationNoRowReplacesABackdatedPutThatIsLaterThanItsFile() throws IOException {
+    Path file = csv("a,5,listed," + MARCH + ",,");
+    client.put(bucket, PutOp.of("a", 6, "restored").modified(JANUARY));
+
+    load(file, "--as-of", JUNE);
+
+    assertThat(stored()).containsExactly("a restored STANDARD");
   }
 
   @Test

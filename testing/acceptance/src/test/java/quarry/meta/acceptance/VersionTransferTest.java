@@ -13,6 +13,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -277,6 +279,66 @@ class VersionTransferTest {
                     temp)
                 .err())
         .contains("too few ids are sure to be unused");
+  }
+
+  @Test
+  void aTenantsMigrationHasIdsForAHistoryBeneathItsWrites(@TempDir Path home) throws Exception {
+    List<String> rows = new ArrayList<>();
+    for (String key : List.of("free", "written")) {
+      for (int age = 1; age <= 50; age++) {
+        rows.add("%s,1,e%d,%d,x,%b,false".formatted(key, age, 1000 * age + 1, age == 50));
+      }
+    }
+    try (SecureCluster secure = new SecureCluster(home);
+        QuarryClient admin = secure.client("admin")) {
+      admin.createBucket("acme-a", BucketUpdate.of().enableVersioning());
+      admin.delete("acme-a", "other");
+      secure.credentials("add", "tenant", "--role=write", "--bucket=acme-*");
+      try (QuarryClient tenant = secure.client("tenant")) {
+        Instant begun = tenant.migrations().begin("acme-a");
+        tenant.put("acme-a", PutOp.of("written", 1, "client"));
+
+        Cli.Run run =
+            secure.as(
+                "tenant",
+                "import",
+                csv(rows),
+                "--bucket",
+                "acme-a",
+                "--as-of",
+                begun,
+                "--state-dir",
+                temp);
+
+        assertThat(run.code()).as(run.err()).isZero();
+        assertThat(versionsOf(tenant, "acme-a")).hasSize(rows.size() + 2);
+        assertThat(tenant.stat("acme-a", "written").object().orElseThrow().etag())
+            .isEqualTo("client");
+      }
+    }
+  }
+
+  /** A marker leaves its key without an object, so only the ids keep the runs apart. */
+  @Test
+  void runsThatOverlapStoreEachRowOnce() throws IOException {
+    cli.ok("mb", "overlap", "--versioning", "enabled");
+    List<String> rows = new ArrayList<>();
+    for (int n = 0; n < 300; n++) {
+      boolean isMarker = n % 3 == 0;
+      rows.add(
+          "k%d,%s,%d,x,%b,%b"
+              .formatted(n / 30, isMarker ? "," : "1,e", 9001 - n % 30, n % 30 == 0, isMarker));
+    }
+    Path file = csv(rows);
+
+    try (ExecutorService runs = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int run = 0; run < 3; run++) {
+        runs.execute(() -> cli.run("import", file, "--bucket", "overlap", "--state-dir", temp));
+      }
+    }
+
+    assertThat(importFile(0, file, "--bucket", "overlap").get("unchanged").asInt()).isEqualTo(300);
+    assertThat(idsOf("overlap")).hasSize(300);
   }
 
   @Test
