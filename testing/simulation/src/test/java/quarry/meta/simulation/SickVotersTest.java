@@ -144,6 +144,36 @@ class SickVotersTest {
     assertThat(story.term()).isEqualTo(term + 1);
   }
 
+  /** As when each leader's store is full of work for its merges. */
+  @Test
+  void soDoStallsOfApplyingThatFollowTheLead() {
+    Story story = busy(new Story(1, 5, 0));
+    long term = story.term();
+    story.every(
+        1600 * MILLIS,
+        () -> story.cluster.leaders().forEach(leader -> leader.stallApply(1550 * MILLIS)));
+    story.world.runFor(30 * SECONDS);
+
+    assertThat(story.term()).isEqualTo(term + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,2", "false,7"})
+  void aSuccessorWhoseDiskHangsIsStillReplaced(boolean isLog, long seconds) {
+    Story story = busy(new Story(1, 5, 0));
+    Sickness.FAR.strike(story, story.leader());
+    story.world.runFor(2500 * MILLIS);
+    Machine successor = story.leader();
+    if (isLog) {
+      node(successor).stallDisk(60 * SECONDS);
+    } else {
+      node(successor).stallApply(60 * SECONDS);
+    }
+    story.world.runFor(seconds * SECONDS);
+
+    assertThat(story.leader()).isNotEqualTo(successor);
+  }
+
   @Test
   void aSuccessorThatHasServedWellGivesWayInTurn() {
     Story story = busy(new Story(1, 5, 0));

@@ -9,9 +9,15 @@ public final class LagTimer {
   private long awaitedIndex = -1;
   private long sinceNanos;
   private long longestNanos;
+  private long lastBehindIndex;
+  private long movedNanos;
 
   /** Call whenever either index may have changed. */
   public void observe(long aheadIndex, long behindIndex, long now) {
+    if (behindIndex != lastBehindIndex) {
+      lastBehindIndex = behindIndex;
+      movedNanos = now;
+    }
     // The index ahead falls when a log is truncated.
     if (awaitedIndex >= 0 && behindIndex >= Math.min(awaitedIndex, aheadIndex)) {
       longestNanos = Math.max(longestNanos, now - sinceNanos);
@@ -26,6 +32,11 @@ public final class LagTimer {
   /** How long the entry being followed has waited. */
   public long waitingNanos(long now) {
     return awaitedIndex < 0 ? 0 : now - sinceNanos;
+  }
+
+  /** How long work has waited while none at all was finished. A long queue alone gives little. */
+  long stalledNanos(long now) {
+    return Math.min(waitingNanos(now), now - movedNanos);
   }
 
   /** The longest wait since the last call, whether it has ended or not. */

@@ -311,8 +311,11 @@ public final class LatencyMonitor {
     others.values().stream()
         .filter(other -> other.report.getGaveWayInTerm() == status.term() - 1)
         .forEach(other -> slowLeaderRule.owe(other.report.getProofHeartbeats()));
+    // An overloaded store stops taking entries too, but a log stops only with its disk.
+    long applyStall = applying.stalledNanos(now);
     boolean hung =
-        Math.max(syncing.waitingNanos(now), applying.waitingNanos(now)) >= HUNG * heartbeatNanos
+        syncing.stalledNanos(now) >= HUNG * heartbeatNanos
+            || (applyStall >= HUNG * heartbeatNanos && slowLeaderRule.isOwnFault(applyStall))
             || slowLeaderRule.isOwnFault(stuckNanos);
     // A leader that is short of space refuses new keys, which is worse than taking them slowly.
     Rival best =

@@ -56,9 +56,9 @@ final class SlowLeaderRule {
   }
 
   /**
-   * Whether a hang in work that only a leader does is to be blamed on this one. The work may be
-   * what made the last leader give way, so until this one has served well, it gets as long as its
-   * proof.
+   * Whether a hang in work that a leader's load can cause is to be blamed on this one. The work may
+   * be what made the last leader give way, so until this one has served well, it gets as long as
+   * its proof.
    */
   boolean isOwnFault(long stuckNanos) {
     long grace = longestCalm >= proof ? 0 : proof * heartbeatNanos;
