@@ -21,6 +21,7 @@ import quarry.meta.protocol.wire.Reply;
  * <p>The invariant: no call is routed until every seed has greeted, failed or stayed silent, and
  * none is routed if they disagree, since nothing shows which the caller meant. The one exception is
  * a minority of the seeds that is left over from a history without a leader, which counts as down.
+ * Half of them count so once they have stopped.
  */
 final class SeedComparison {
   /** How long a silent seed is awaited after the first greeting. */
@@ -127,8 +128,10 @@ final class SeedComparison {
       return call.request.hasDiscover();
     }
     long led = leaders.keySet().iterator().next();
-    if (2 * bySeed.stream().filter(seed -> discovery.topologies.areMostIn(led, seed)).count()
-        <= seeds.size()) {
+    List<List<String>> others =
+        bySeed.stream().filter(seed -> !discovery.topologies.areMostIn(led, seed)).toList();
+    if (2 * others.size() > seeds.size()
+        || (2 * others.size() == seeds.size() && !areDown(others, now))) {
       return refuse(
           call,
           "The seeds belong to two histories of this cluster, and most are not of the one that %s leads. Correct the seeds, or add history=ID to them"
@@ -136,6 +139,10 @@ final class SeedComparison {
     }
     identity.learnHistory(led);
     return true;
+  }
+
+  private boolean areDown(List<List<String>> some, long now) {
+    return some.stream().flatMap(List::stream).allMatch(seed -> remotes.get(seed, now).isDown());
   }
 
   private static boolean refuse(Call call, String why) {

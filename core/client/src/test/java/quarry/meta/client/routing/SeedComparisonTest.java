@@ -190,6 +190,30 @@ class SeedComparisonTest {
   }
 
   @Test
+  void halfOfTheSeedsAreAReasonOnlyUntilTheyStop() {
+    ScriptedCluster restored = besideOldCluster(false, "old", "v1");
+    restored.node("old").staleDirectory = Directory.newBuilder().setHistoryId(7).build();
+    assertThat(restored.call(WRITE).code()).isEqualTo(INVALID_ARGUMENT);
+
+    restored.node("old").kill();
+    restored.run(10);
+
+    assertThat(restored.call(WRITE).code()).isEqualTo(OK);
+  }
+
+  @Test
+  void butMostSeedsStayAReasonWhenTheyStop() {
+    ScriptedCluster restored = besideOldCluster(false, "old", "v2", "v3");
+    restored.node("v1").dead = true;
+    assertThat(restored.call(WRITE).code()).isEqualTo(INVALID_ARGUMENT);
+
+    List.of("v2", "v3").forEach(seed -> restored.node(seed).kill());
+    restored.run(1000);
+
+    assertThat(restored.call(WRITE).code()).isEqualTo(INVALID_ARGUMENT);
+  }
+
+  @Test
   void aSeedThatIsLeftOverFromAnEarlierHistoryIsNoReasonToRefuse() {
     ScriptedCluster restored = besideOldCluster(true, "old", "v2", "v3");
     restored.node("old").staleDirectory = Directory.newBuilder().setHistoryId(7).build();
