@@ -123,6 +123,9 @@ class HttpBudgetTest {
         .startsWith("HTTP/1.1 503")
         .contains("too many connections");
     assertThat(extra.isOpen()).isFalse();
+
+    assertThat(send(connect(), post("delete", STAT))).as("a writer gets in").isEmpty();
+    assertThat(unanswered).hasSize(budget.limits().clientConnections() + 1);
   }
 
   @Test

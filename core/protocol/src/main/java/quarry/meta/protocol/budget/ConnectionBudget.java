@@ -54,6 +54,7 @@ public final class ConnectionBudget {
   private BooleanSupplier isRevoked = () -> false;
   private String credential = "";
   private volatile int clientTicks;
+  private boolean hasWritten;
   private boolean ticking;
   private volatile boolean closed;
 
@@ -70,20 +71,21 @@ public final class ConnectionBudget {
 
   /** As the next, for a connection that is closed when its credential is revoked. */
   public boolean admitClient(String credential) {
-    return admitClient(credential, () -> false);
+    return admitClient(credential, /* hasWrite= */ false, () -> false);
   }
 
   /**
    * The caller has shown a credential. Returns false if it must be refused, and closed.
    *
    * @param credential its key id, which is the same on every port
+   * @param hasWrite whether it comes to write, and so may take a reader's place
    * @param isRevoked may be asked on any thread
    */
-  public boolean admitClient(String credential, BooleanSupplier isRevoked) {
+  public boolean admitClient(String credential, boolean hasWrite, BooleanSupplier isRevoked) {
     this.credential = credential;
     if (!isClient) {
       this.isRevoked = isRevoked;
-      if (!counted(node.table.promoteToClient(this, credential, address))) {
+      if (!counted(node.table.promoteToClient(this, credential, address, hasWrite))) {
         return false;
       }
     }
@@ -97,6 +99,14 @@ public final class ConnectionBudget {
   public boolean admitAdmin(String credential) {
     node.table.promoteToAdmin(this);
     return admitClient(credential);
+  }
+
+  /** It has sent a write, so that readers no longer displace it. */
+  public void onWrite() {
+    if (!hasWritten) {
+      hasWritten = true;
+      node.table.onFirstWrite(this);
+    }
   }
 
   public String credential() {

@@ -64,6 +64,9 @@ public abstract class Call {
     this.operation = Operations.of(request);
     this.budget = budget;
     this.share = share;
+    if (budget != null && request.hasWrite()) {
+      budget.onWrite();
+    }
   }
 
   /** A call that came on no connection. Its reply is passed on by the thread that finishes it. */

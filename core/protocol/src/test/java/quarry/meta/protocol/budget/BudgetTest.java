@@ -7,17 +7,22 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.call.LocalCall;
 import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.StatMany;
+import quarry.meta.protocol.wire.Write;
 
 /** A small node's budget among callers that do as a test says, in virtual time. */
 class BudgetTest {
@@ -312,6 +317,44 @@ class BudgetTest {
         }
       }
     }
+  }
+
+  /** Writers share the readers' credential, and some of their addresses. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 40, 1000})
+  void readersNeitherDisplaceAWriterNorKeepOneOut(int addresses) {
+    Random random = new Random(addresses);
+    Request write =
+        Request.newBuilder().setWrite(Write.newBuilder().setDelete(Delete.newBuilder())).build();
+    List<Caller> writers = new ArrayList<>();
+    for (int step = 0; step < 3000; step++) {
+      Caller caller = new Caller("host" + random.nextInt(addresses));
+      if (step % 20 == 0) {
+        assertThat(caller.connection.admitClient("jobs", true, () -> false)).isTrue();
+        new LocalCall(write, caller.connection, null, reply -> {}).finish(Replies.ok(1));
+        writers.add(caller);
+      } else if (step % 700 == 1) {
+        assertThat(caller.connection.admitPeer()).isTrue();
+      } else if (!caller.connection.admitClient(random.nextInt(9) == 0 ? "other" : "jobs")) {
+        caller.close();
+      }
+      assertThat(writers).as("at step %d", step).noneMatch(writer -> writer.closed);
+      if (writers.size() > 4) { // Under half of the credential's share of 28 places.
+        writers.remove(random.nextInt(writers.size())).close();
+      }
+      runTicks(1);
+    }
+  }
+
+  @Test
+  void writersAtOneAddressDoNotKeepOthersOut() {
+    for (int i = 0; i < LIMITS.clientConnections(); i++) {
+      ConnectionBudget writer = new Caller("a").connection;
+      assertThat(writer.admitClient("jobs")).isTrue();
+      writer.onWrite();
+    }
+    assertThat(new Caller("a").connection.admitClient("jobs", true, () -> false)).isFalse();
+    assertThat(new Caller("b").connection.admitClient("jobs")).isTrue();
   }
 
   private Caller uploading(int bytes) {

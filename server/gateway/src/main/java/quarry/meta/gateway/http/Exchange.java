@@ -220,7 +220,7 @@ public final class Exchange implements Responder {
       }
       Admission admission = connection.frontEnd.admit(this);
       String keyId = rights.keyId();
-      if (keyId != null && !budget.admitClient(keyId, rights::isRevoked)) {
+      if (keyId != null && !budget.admitClient(keyId, admission.isWrite(), rights::isRevoked)) {
         endConnection();
         throw new Refusal(503, "Unavailable", ConnectionBudget.TOO_MANY_CONNECTIONS);
       }

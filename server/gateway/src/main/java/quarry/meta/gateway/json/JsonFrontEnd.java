@@ -54,8 +54,8 @@ public final class JsonFrontEnd implements FrontEnd {
       require(method.equals(HttpMethod.GET) || method.equals(HttpMethod.HEAD), "GET");
       return new Admission(0, () -> tooLarge(0), body -> page.accept(exchange));
     }
-    Function<Fields, Request> reader =
-        Operations.reader(path.startsWith(PREFIX) ? path.substring(PREFIX.length()) : "");
+    String name = path.startsWith(PREFIX) ? path.substring(PREFIX.length()) : "";
+    Function<Fields, Request> reader = Operations.reader(name);
     require(method.equals(HttpMethod.POST), "POST");
     if (!uri.rawQuery().isEmpty()) {
       throw Refusal.invalidArgument("fields belong in the body, not in the URL");
@@ -66,6 +66,7 @@ public final class JsonFrontEnd implements FrontEnd {
     return new Admission(
         Limits.REQUEST_BYTES,
         () -> tooLarge(Limits.REQUEST_BYTES),
+        Operations.isWrite(name),
         body -> {
           Request request = Fields.read(Json.parse(body), reader);
           if (mayUndoLaterRequest(request) && rights.test(request)) {

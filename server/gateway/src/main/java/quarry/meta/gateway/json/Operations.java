@@ -1,6 +1,8 @@
 package quarry.meta.gateway.json;
 
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -20,6 +22,7 @@ import quarry.meta.protocol.wire.WriteSource;
 /** The operations under {@code /v1/}, and how each one's fields become a native request. */
 final class Operations {
   private static final Map<String, BiConsumer<Fields, Request.Builder>> BY_NAME = new TreeMap<>();
+  private static final Set<String> WRITES = new HashSet<>();
 
   static {
     write("create-bucket", (in, out) -> out.setCreateBucket(WriteRequests.createBucket(in)));
@@ -108,7 +111,12 @@ final class Operations {
         });
   }
 
+  static boolean isWrite(String name) {
+    return WRITES.contains(name);
+  }
+
   private static void write(String name, BiConsumer<Fields, Write.Builder> operation) {
+    WRITES.add(name);
     BY_NAME.put(
         name,
         (in, request) ->

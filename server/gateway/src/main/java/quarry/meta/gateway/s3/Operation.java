@@ -67,6 +67,10 @@ enum Operation {
     this.selector = selector;
   }
 
+  boolean isWrite() {
+    return !method.equals("GET") && !method.equals("HEAD");
+  }
+
   static Operation of(HttpMethod method, Target target) {
     Resource resource =
         target.bucket().isEmpty()

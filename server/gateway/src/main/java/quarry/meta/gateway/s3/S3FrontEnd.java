@@ -101,6 +101,7 @@ public final class S3FrontEnd implements FrontEnd {
     return new Admission(
         request.operation().maxSentBytes(),
         request.operation()::tooLarge,
+        request.operation().isWrite(),
         sent -> {
           S3Call call = newCall(exchange, request, signed);
           RequestBody payload = signed.body(request, new ByteArrayInputStream(sent));

@@ -267,7 +267,7 @@ public final class NativePort {
       String credential = credentialOf(channel);
       return access.isAdmin(channel)
           ? budget.admitAdmin(credential)
-          : budget.admitClient(credential);
+          : budget.admitClient(credential, hello.getHasWrite(), () -> false);
     }
 
     @Override
