@@ -120,6 +120,11 @@ public abstract class Call {
     return false;
   }
 
+  /** Whether the host has given its caller an outcome already. It is then sent no more. */
+  protected boolean hasEnded() {
+    return false;
+  }
+
   /** The reply for a write that may have happened. */
   protected static Reply outcomeUnknown(String why) {
     return Replies.error(

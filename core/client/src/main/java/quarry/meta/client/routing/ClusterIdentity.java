@@ -1,5 +1,6 @@
 package quarry.meta.client.routing;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -17,6 +18,11 @@ public final class ClusterIdentity {
   private final AtomicLong historyId = new AtomicLong();
 
   private final boolean certified;
+
+  /** Where the cluster's nodes were when any of the client's threads last heard. Only hints. */
+  record Nodes(List<String> voters, List<String> listeners) {}
+
+  volatile Nodes lastHeard = new Nodes(List.of(), List.of());
 
   /** While there is no id: the cluster that every call has named, else empty; null before any. */
   private volatile @Nullable String sought;

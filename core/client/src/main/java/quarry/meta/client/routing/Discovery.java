@@ -25,7 +25,8 @@ import quarry.meta.protocol.wire.Request;
  * Learns who leads, votes and listens. A new reader asks two seeds. While all is well it asks one
  * of the nodes that it reads from once their replies tell of a change, and spares the leader. While
  * calls are stuck it asks every seed and voter, often at first and less often as the trouble lasts.
- * What it learns is only a hint: a wrong one costs a refusal, never a wrong answer.
+ * What it learns is only a hint: a wrong one costs a refusal, never a wrong answer. A client's
+ * threads share those hints, so that one which has had no call does not depend on the seeds.
  */
 final class Discovery {
   private static final long REFRESH_NANOS = MILLISECONDS.toNanos(2000);
@@ -62,6 +63,7 @@ final class Discovery {
 
   final Topologies topologies;
   private final List<String> seeds;
+  private final ClusterIdentity identity;
   private final RandomGenerator random;
   private final Consumer<Call> submit;
   private final SeedSweep sweep;
@@ -88,11 +90,13 @@ final class Discovery {
 
   Discovery(
       List<String> seeds,
+      ClusterIdentity identity,
       LongSupplier boundHistory,
       RandomGenerator random,
       Consumer<Call> submit,
       Remotes remotes) {
     this.seeds = seeds;
+    this.identity = identity;
     this.sweep = new SeedSweep(seeds, remotes, random);
     this.remotes = remotes;
     this.topologies =
@@ -185,7 +189,9 @@ final class Discovery {
       sweep.onSearchBegun(now);
     }
     askedAt = now;
+    ClusterIdentity.Nodes heard = identity.lastHeard;
     if (answers == 0
+        && heard.voters().isEmpty()
         && !needsVoters
         && (awaitsGreeting || now - searchingSince < FEW_SEEDS_NANOS)) {
       for (int i = 0; i < seedQueue.size() && beingAsked.size() < MIN_SOURCES; i++) {
@@ -197,8 +203,9 @@ final class Discovery {
     Set<String> targets = seedsAndVoters();
     targets.addAll(topologies.leaders());
     targets.addAll(compared);
-    if (!topology().listeners().isEmpty()) {
-      targets.add(anyOf(topology().listeners()));
+    targets.addAll(heard.voters());
+    if (!heard.listeners().isEmpty()) {
+      targets.add(anyOf(heard.listeners()));
     }
     targets.addAll(sweep.next(awaitsGreeting, now));
     targets.forEach(this::ask);
@@ -293,6 +300,9 @@ final class Discovery {
       voterAskedAt = answers++ == 0 ? askedAt : voterAskedAt;
       version = remotes.get(address, askedAt).directoryVersion;
       topologies.onDirectory(address, directory);
+      if (!topology().voters().isEmpty()) {
+        identity.lastHeard = new ClusterIdentity.Nodes(topology().voters(), topology().listeners());
+      }
       if (topology().voters().contains(address)) {
         sweep.onVoterAnswered();
       }

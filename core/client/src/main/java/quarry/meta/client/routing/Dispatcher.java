@@ -65,7 +65,8 @@ public final class Dispatcher {
     this.budget = new RetryBudget(now);
     this.remotes = new Remotes(network, new LinkEvents(), random);
     this.hedging = new Hedging(options.hedging(), budget, now);
-    this.router = new Router(options, identity, remotes, inFlight, hedging, random, now);
+    this.router =
+        new Router(options, identity, remotes, inFlight, hedging, this::timeOutUnsent, random, now);
   }
 
   /** Starts a call. The host must poll within {@link #BUSY_POLL_NANOS}. */
@@ -160,9 +161,11 @@ public final class Dispatcher {
       timeOut(attempt.call, attempt.link.remote.address + " has not answered");
       settle(attempt);
     }
-    router
-        .removeWaiting(this::isLate)
-        .forEach(call -> timeOut(call, foreign.explain(router.problem(call), call)));
+    router.removeWaiting(this::isLate).forEach(this::timeOutUnsent);
+  }
+
+  private void timeOutUnsent(Call call) {
+    timeOut(call, foreign.explain(router.problem(call), call));
   }
 
   private boolean isLate(Call call) {
@@ -423,6 +426,11 @@ public final class Dispatcher {
     @Override
     public boolean isNewClient() {
       return isNew;
+    }
+
+    @Override
+    public boolean hasWaitingWrite() {
+      return router.hasWaitingWrite();
     }
 
     /** A revocation is never undone, so no other node is worth waiting for. */

@@ -24,6 +24,8 @@ final class Link implements Network.Events {
 
     /** Whether no call of this client has been answered yet, but for directories. */
     boolean isNewClient();
+
+    boolean hasWaitingWrite();
   }
 
   /** Reads and writes have moved elsewhere long before, so this can outlast a bad pause. */
@@ -103,6 +105,11 @@ final class Link implements Network.Events {
       votersAdded = Integer.MAX_VALUE;
     }
     return false;
+  }
+
+  @Override
+  public boolean hasWrite() {
+    return observer.hasWaitingWrite();
   }
 
   boolean isFull() {

@@ -50,6 +50,11 @@ public interface Network {
 
   /** What happens on one connection. */
   interface Events {
+    /** Whether the greeting should say that a write waits, for which a full node makes room. */
+    default boolean hasWrite() {
+      return false;
+    }
+
     /** Comes just before {@link #onOpen}, if the node names the newest promotion that it holds. */
     default void onGrowth(long historyId, int votersAdded) {}
 

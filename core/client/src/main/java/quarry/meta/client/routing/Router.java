@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ final class Router {
   private final Hedging hedging;
   private final RangeRouter ranges;
   private final RandomGenerator random;
+
+  /** Takes a call whose turn has come too late. No such call is sent. */
+  private final Consumer<Call> onEnded;
 
   // Within each of the first three queues, all calls wait for the same thing.
   private final ArrayDeque<Call> reads = new ArrayDeque<>();
@@ -58,8 +62,10 @@ final class Router {
       Remotes remotes,
       InFlight inFlight,
       Hedging hedging,
+      Consumer<Call> onEnded,
       RandomGenerator random,
       long now) {
+    this.onEnded = onEnded;
     this.identity = identity;
     this.remotes = remotes;
     this.random = random;
@@ -70,7 +76,7 @@ final class Router {
     this.deadlines = new Deadlines(now);
     this.session = new WriteSession(this::start, this::failWaitingWrites);
     this.discovery =
-        new Discovery(options.seeds(), this::boundHistory, random, this::start, remotes);
+        new Discovery(options.seeds(), identity, this::boundHistory, random, this::start, remotes);
     this.seeds = new SeedComparison(options.seeds(), identity, remotes, discovery);
     this.balancer = new Balancer(options, remotes, discovery, hedging, random, now);
     OwnerLinks owners = new OwnerLinks(options.connectionsPerNode(), remotes, hedging, random);
@@ -254,6 +260,10 @@ final class Router {
     return !reads.isEmpty() || !others.isEmpty() || waitingWrites() > 0;
   }
 
+  boolean hasWaitingWrite() {
+    return waitingWrites() > 0 || others.stream().anyMatch(call -> call.kind == Call.Kind.WRITE);
+  }
+
   private int waitingWrites() {
     return retries.size() + writes.size() + aside.size();
   }
@@ -327,6 +337,10 @@ final class Router {
     }
     if (call.kind == Call.Kind.ADMIN && call.isAbandoned()) {
       call.finish(ReplyOutcome.giveUp(call, "The caller has gone"), "");
+    }
+    if (!call.done && (now - call.deadline > 0 || call.hasEnded())) {
+      onEnded.accept(call);
+      return true;
     }
     if (call.done) {
       return true;

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
+import java.util.Iterator;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +56,7 @@ final class IoThread implements ReadTurn.Lane {
   private final AtomicInteger admittedReads = new AtomicInteger();
   private final AtomicInteger admittedWrites = new AtomicInteger();
 
-  /** Whoever takes a call out of here owns it. So one that another thread takes is never sent. */
+  /** A withdrawn call stays here until the loop or the watchdog comes to it. */
   private final Queue<PendingCall<?>> inbox = new ConcurrentLinkedQueue<>();
 
   /** The least time that any call has had from its start until its deadline. */
@@ -180,11 +181,15 @@ final class IoThread implements ReadTurn.Lane {
       action.accept(call);
       call = call.newer;
     }
-    for (PendingCall<?> call : inbox) {
-      if (call.startNanos - madeBefore >= 0) {
+    for (Iterator<PendingCall<?>> calls = inbox.iterator(); calls.hasNext(); ) {
+      PendingCall<?> call = calls.next();
+      if (call.isClaimed()) {
+        calls.remove(); // Or they would pile up while a callback blocks the loop.
+      } else if (call.startNanos - madeBefore < 0) {
+        action.accept(call);
+      } else {
         return;
       }
-      action.accept(call);
     }
   }
 
@@ -248,7 +253,7 @@ final class IoThread implements ReadTurn.Lane {
   }
 
   private boolean withdraw(PendingCall<?> call, String why) {
-    if (!inbox.remove(call)) {
+    if (!call.claim()) {
       return false;
     }
     release(call);
@@ -311,6 +316,9 @@ final class IoThread implements ReadTurn.Lane {
   }
 
   private void submit(PendingCall<?> call) {
+    if (!call.claim()) {
+      return;
+    }
     call.older = newest;
     if (newest == null) {
       oldest = call;

@@ -133,7 +133,8 @@ final class NettyConnection extends ByteToMessageDecoder implements Network.Conn
             .setProtocolVersion(Frames.PROTOCOL_VERSION)
             .setNewestLevel(FormatLevel.NEWEST)
             .setRelease(Release.CURRENT)
-            .setWantsNews(true);
+            .setWantsNews(true)
+            .setHasWrite(events.hasWrite());
     if (trust != null) {
       hello.setKnownRevocations(trust.revoked().size());
     }

@@ -2,6 +2,7 @@ package quarry.meta.client.transport;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.routing.Call;
 import quarry.meta.protocol.Replies;
@@ -12,6 +13,13 @@ import quarry.meta.protocol.wire.Request;
 public abstract class PendingCall<T> extends Call {
   /** A request counts once more against the in-flight bound for each this many bytes. */
   private static final int BYTES_PER_WEIGHT = 4096;
+
+  @SuppressWarnings("rawtypes")
+  private static final AtomicIntegerFieldUpdater<PendingCall> CLAIMS =
+      AtomicIntegerFieldUpdater.newUpdater(PendingCall.class, "claims");
+
+  private volatile int claims;
+  private volatile boolean isAbandoned;
 
   final int bytes;
   final int weight;
@@ -81,6 +89,23 @@ public abstract class PendingCall<T> extends Call {
     }
   }
 
+  /**
+   * True for the first thread that asks, which then owns the call. So one that is withdrawn from
+   * its lane's inbox is never sent.
+   */
+  boolean claim() {
+    return CLAIMS.compareAndSet(this, 0, 1);
+  }
+
+  boolean isClaimed() {
+    return claims != 0;
+  }
+
+  @Override
+  protected final boolean hasEnded() {
+    return isAbandoned;
+  }
+
   /** Ends a call that no dispatcher has, or will have. */
   void refuse(String why) {
     deliver(result, Replies.unavailable(why), "");
@@ -88,6 +113,7 @@ public abstract class PendingCall<T> extends Call {
 
   /** Ends a call, from any thread, that a dispatcher has but is not seeing to. */
   void abandon(String why) {
+    isAbandoned = true;
     deliver(result, isRead() ? Replies.unavailable(why) : outcomeUnknown(why), "");
   }
 

@@ -15,7 +15,8 @@ final class Watchdog {
   static final long GRACE_NANOS = MILLISECONDS.toNanos(200);
 
   static final String STUCK =
-      "The deadline passed while the client's I/O thread was held up; does a callback block?";
+      "The deadline passed while the client's I/O thread was held up. Is it short of processor"
+          + " time, or does a callback block?";
 
   private static final long PERIOD_MS = 100;
 
