@@ -36,6 +36,11 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
       "is the import of release 0.5.0, which can undo deletes and name freed blobs, and is refused"
           + " at format level 4; run this release's import";
 
+  /** A mark that comes with its bucket counts as proved, but such a store may have an index. */
+  private static final String OLD_MARK =
+      "uses the client of release 0.5.0 to make buckets that are marked complete, which is refused"
+          + " at format level 4; upgrade it once it keeps docs/guides/object-store.md";
+
   /**
    * Guards the requests of a connection whose Hello fails {@link Release#isSupported}.
    *
@@ -61,8 +66,8 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
 
   /**
    * Guards the requests of a program that predates level 4. It notes that in each one that could
-   * show old versions, and refuses the program's import from that level on. A program of 0.6.0 is
-   * only kept from sums that it cannot read.
+   * show old versions, and refuses the program's import and its marks from that level on. A program
+   * of 0.6.0 is only kept from sums that it cannot read.
    */
   RequestHandler marking(Hello hello, String host, RequestHandler requests) {
     if (hello.getNewestLevel() >= FormatLevel.FOURTH) {
@@ -71,6 +76,10 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
     return call -> {
       Request request = call.request();
       if (Writes.isOfImport(request) && refuses(call, host, OLD_IMPORT, true)) {
+        return;
+      }
+      if (request.getWrite().getCreateBucket().getInitial().getComplete()
+          && refuses(call, host, OLD_MARK, true)) {
         return;
       }
       if (request.getWrite().getReturnPrevious()
