@@ -1,7 +1,7 @@
 # A batch that moved a multipart object had its blobs freed
 
 - **Kind:** lost data
-- **State:** fixed
+- **State:** narrowed
 - **Found by:** independent model-run testing of upgrades, and of untried leads
 
 ## How it showed
@@ -41,6 +41,20 @@ So such a program freed the parts if it deleted the source in a batch with any t
 
 A token now declares nothing. Letting it vouch for the record that its own put replaces was rejected: a program that moves an object aside and then overwrites its key would still lose the parts.
 The cost is that a writer which overwrites counted records must declare `objectModel` too.
+
+## Below level 4
+
+A build that enforced `BlobGuard` at level 3 failed `BlobsInAnUpgradeTest`: an ordinary write of a program of 0.5.0 was refused in the middle of the upgrade.
+
+No narrower rule can be whole. A program that moves an object may send its delete first. That request, and all that the cluster holds, are then the same as for a program of 0.5.0 that only deletes the object. The leader has three choices for both:
+
+| Choice | Result |
+|---|---|
+| Refuse | Programs of 0.5.0 cannot delete multipart objects during the upgrade. This is what the raise does, once `upgrade` has named them |
+| Delete, and never free the parts | Every such delete leaks its blobs, and the moved record still names no data |
+| Delete, and free them | As in 0.5.0 |
+
+So the third stays until the raise. `SplitMoves` could remember a put for longer than 15 minutes, but that needs a new kind of row, which level 3 cannot have. `BlobGuardTest.belowLevelFourAMoveInTwoCallsFreesNoPart` is expected to fail.
 
 ## Tests
 

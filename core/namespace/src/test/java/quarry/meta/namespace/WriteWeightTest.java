@@ -212,6 +212,19 @@ class WriteWeightTest {
     assertOk(deleteTheHeaviest(Requests.versioning(Versioning.VERSIONING_ENABLED)));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/versioned-batch-of-300-is-too-heavy.md",
+      withExceptions = AssertionError.class)
+  void threeHundredRenamesOfTheLargestRecordsFitAVersionedBucket() {
+    TestNode node = TestNode.with().callingAsStore();
+    node.write(Requests.versioning(Versioning.VERSIONING_ENABLED));
+    node.write(batch(0, 300, i -> put("a", i)));
+    node.write(batch(0, 300, i -> put("b", i)));
+
+    assertOk(node.write(batch(0, 300, i -> rename("a", "b", i))));
+  }
+
   private static Reply deleteTheHeaviest(Write.Builder... before) {
     TestNode node = TestNode.with().callingAsStore();
     node.write(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setCountBlobs(true)));
