@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
 import quarry.meta.follow.WitnessedTime;
@@ -27,6 +28,9 @@ final class FakeArchive implements LogArchive {
   long endIndex = Long.MAX_VALUE;
 
   boolean unreadable;
+
+  /** It tells its disputes only once this is done. */
+  CompletableFuture<Boolean> hang = CompletableFuture.completedFuture(true);
 
   /** False while the base that follows the gap is unfinished. */
   boolean hasBase = true;
@@ -63,9 +67,12 @@ final class FakeArchive implements LogArchive {
   }
 
   @Override
-  public List<WitnessedTime.Dispute> disputes() {
-    requireReadable();
-    return disputes;
+  public CompletableFuture<List<WitnessedTime.Dispute>> disputes() {
+    return hang.thenApply(
+        _ -> {
+          requireReadable();
+          return disputes;
+        });
   }
 
   private void requireReadable() {

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -110,8 +111,9 @@ class WitnessedBillsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void andUntilItCanReadTheArchiveThatTimeIsProvisional(boolean drifts) throws Exception {
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void andUntilItCanReadTheArchiveThatTimeIsProvisional(boolean drifts, boolean hangs)
+      throws Exception {
     try (Rig _ = open(Engine.SQLITE)) {
       stopMirror();
       long fromMs = trueMs;
@@ -121,13 +123,21 @@ class WitnessedBillsTest {
       if (drifts) {
         archive.disputes.add(new Dispute(fromMs + 12_000, trueMs - 12_000));
       }
-      archive.unreadable = true;
+      archive.unreadable = !hangs;
+      if (hangs) {
+        archive.hang = new CompletableFuture<>();
+        // A mirror that dies during its first wait leaves nothing for an operator to confirm.
+        startMirror();
+        run(8, 0);
+        stopMirror();
+      }
       startMirror();
       run(65, 0);
       long missedMs = startOf(fromMs + 60_000);
       assertThat(checkExact()).contains(startOf(trueMs) - PERIOD_MS).doesNotContain(missedMs);
 
       archive.unreadable = false;
+      archive.hang.complete(true);
       run(15, 0);
       assertThat(checkExact().contains(missedMs)).isEqualTo(!drifts);
     }

@@ -11,18 +11,11 @@ import quarry.meta.protocol.wire.ChangeEntry;
 
 /** Checks the times that the meter reads against the mirror's clock. For one thread. */
 final class ClockAudit {
-  private static final long ARCHIVE_RETRY_MS = 10_000;
-
   private final OutsideClock clock;
   private final @Nullable LogArchive archive;
   private final MeterEvents events;
   private WitnessedTime witnessed;
-
-  /** Time that is disputed only because the archive could not be read. */
-  private @Nullable Dispute unheard;
-
-  /** By the log's time. */
-  private long askedAtMs;
+  private @Nullable UnwatchedSpan unwatched;
 
   ClockAudit(
       OutsideClock clock, WitnessedTime stored, @Nullable LogArchive archive, MeterEvents events) {
@@ -33,11 +26,11 @@ final class ClockAudit {
   }
 
   WitnessedTime witnessed() {
-    return witnessed;
+    return unwatched == null ? witnessed : unwatched.leftOutOf(witnessed);
   }
 
   WitnessedTime toStore() {
-    return clock.withLaterDisputes(witnessed);
+    return clock.withLaterDisputes(witnessed());
   }
 
   void stored() {
@@ -85,47 +78,28 @@ final class ClockAudit {
     if (!before.isDisputed() && !found.disputes().equals(before.disputes())) {
       warn("the log's time differs from what this machine's clock shows", before.agreedMs());
     }
-    if (archive == null || found.agreedMs() == before.agreedMs()) {
-      return;
+    if (archive != null && before.isUnwatchedAt(found.agreedMs())) {
+      long fromMs =
+          Math.min(before.agreedMs(), unwatched == null ? Long.MAX_VALUE : unwatched.fromMs);
+      unwatched = new UnwatchedSpan(fromMs, found.agreedMs(), wallMs(), archive);
     }
-    if (before.isUnwatchedAt(found.agreedMs())) {
-      askArchive(archive, new Dispute(before.agreedMs(), found.agreedMs()));
-    } else if (unheard != null && Math.abs(found.agreedMs() - askedAtMs) >= ARCHIVE_RETRY_MS) {
-      askArchive(archive, unheard);
+    if (unwatched != null) {
+      hearArchive(unwatched);
     }
   }
 
-  /**
-   * The archiver may have seen an error that began and ended while no mirror ran. Until it can
-   * tell, all of that time is disputed.
-   */
-  private void askArchive(LogArchive from, Dispute unwatched) {
-    askedAtMs = witnessed.agreedMs();
-    List<Dispute> disputes;
-    try {
-      disputes = from.disputes();
-    } catch (RuntimeException e) {
-      if (!unwatched.equals(unheard)) {
-        WitnessedTime before = witnessed;
-        witnessed = before.with(unwatched);
-        // One that joins another dispute cannot be told from it, and waits for an operator too.
-        unheard = witnessed.disputes().size() > before.disputes().size() ? unwatched : null;
-        warn(
-            "the archive cannot tell what its clock saw meanwhile (%s)".formatted(e.getMessage()),
-            unwatched.fromMs());
+  private void hearArchive(UnwatchedSpan span) {
+    boolean hasWarned = span.problem() != null;
+    List<Dispute> disputes = span.poll(witnessed.agreedMs(), wallMs());
+    if (disputes != null) {
+      unwatched = null;
+      for (Dispute seen : disputes) {
+        witnessed = witnessed.with(seen);
+        warn("the archiver's clock disputed the log's time", seen.fromMs());
       }
-      return;
-    }
-    if (unwatched.equals(unheard)) {
-      witnessed = witnessed.without(unwatched);
-      unheard = null;
-    }
-    for (Dispute seen : disputes) {
-      if (seen.fromMs() < unwatched.toMs() && seen.toMs() > unwatched.fromMs()) {
-        long fromMs = Math.max(unwatched.fromMs(), seen.fromMs());
-        witnessed = witnessed.with(new Dispute(fromMs, Math.min(unwatched.toMs(), seen.toMs())));
-        warn("the archiver's clock disputed the log's time", fromMs);
-      }
+    } else if (!hasWarned && span.problem() != null) {
+      warn(
+          "the archive cannot tell what its clock saw (%s)".formatted(span.problem()), span.fromMs);
     }
   }
 

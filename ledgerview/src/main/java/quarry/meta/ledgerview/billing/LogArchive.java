@@ -1,6 +1,7 @@
 package quarry.meta.ledgerview.billing;
 
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
 import quarry.meta.follow.WitnessedTime;
@@ -20,6 +21,6 @@ public interface LogArchive {
   /** The index of its last entry. */
   long endIndex();
 
-  /** The spans in which the archiver's clock disputed the log's time. */
-  List<WitnessedTime.Dispute> disputes();
+  /** The spans in which the archiver's clock disputed the log's time. This call never blocks. */
+  CompletableFuture<List<WitnessedTime.Dispute>> disputes();
 }

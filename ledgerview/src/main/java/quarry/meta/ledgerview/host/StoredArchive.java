@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.archive.Archive;
 import quarry.meta.archive.ChangeReader;
@@ -97,7 +98,11 @@ public final class StoredArchive implements LogArchive, Closeable {
   }
 
   @Override
-  public List<WitnessedTime.Dispute> disputes() {
+  public CompletableFuture<List<WitnessedTime.Dispute>> disputes() {
+    return CompletableFuture.supplyAsync(this::readDisputes, Thread::startVirtualThread);
+  }
+
+  private List<WitnessedTime.Dispute> readDisputes() {
     try {
       return open().witnessed().disputes();
     } catch (IOException e) {

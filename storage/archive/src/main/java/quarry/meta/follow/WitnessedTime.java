@@ -1,7 +1,6 @@
 package quarry.meta.follow;
 
 import static java.util.Comparator.comparingLong;
-import static java.util.function.Predicate.not;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -93,11 +92,6 @@ public record WitnessedTime(long agreedMs, List<Dispute> disputes) {
       }
     }
     return new WitnessedTime(agreedMs, left);
-  }
-
-  /** Takes back a dispute, unless it has been joined to another. */
-  public WitnessedTime without(Dispute lifted) {
-    return new WitnessedTime(agreedMs, disputes.stream().filter(not(lifted::equals)).toList());
   }
 
   public WitnessedTime with(Dispute added) {
