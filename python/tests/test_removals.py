@@ -66,6 +66,7 @@ def test_a_move_leaves_a_file_that_was_replaced_meanwhile(fs, bucket, other, mon
 
     monkeypatch.setattr(S3FileSystem, "_call_s3", call)
     fs.mv(f"{bucket}/a", f"{bucket}/b")
+    assert other.keys() == ["a", "b"]
     fs.mv(f"{bucket}/b", f"{bucket}/c")
     assert {key: other.read(key) for key in other.keys()} == {"a": "newer", "c": "a"}
 
