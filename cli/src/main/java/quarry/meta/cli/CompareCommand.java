@@ -1,5 +1,6 @@
 package quarry.meta.cli;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -27,9 +28,7 @@ final class CompareCommand extends ComparingCommand {
       results = comparer(client, progress, bucket -> clearMark(client, bucket)).compare(stateDir);
     }
     results.forEach(this::print);
-    return results.stream().allMatch(result -> result.different() + result.undecided() == 0)
-        ? ExitCode.OK
-        : ExitCode.CONFLICT;
+    return results.stream().allMatch(BucketComparison::agrees) ? ExitCode.OK : ExitCode.CONFLICT;
   }
 
   private void clearMark(QuarryClient client, String bucket) {
@@ -43,29 +42,49 @@ final class CompareCommand extends ComparingCommand {
   }
 
   private void print(BucketComparison result) {
-    output.print(
-        () -> describe(result),
-        () ->
-            Output.object()
-                .put("bucket", result.bucket())
-                .put("same", result.same())
-                .put("changed", result.changed())
-                .put("different", result.different())
-                .put("undecided", result.undecided())
-                .put("withoutContentType", result.withoutContentType())
-                .put("cleared", cleared.contains(result.bucket())));
+    output.print(() -> describe(result), () -> json(result));
+  }
+
+  private ObjectNode json(BucketComparison result) {
+    ObjectNode json =
+        withCounts(Output.object().put("bucket", result.bucket()), result)
+            .put("withoutContentType", result.withoutContentType())
+            .put("cleared", cleared.contains(result.bucket()));
+    result.versions().ifPresent(versions -> withCounts(json.putObject("oldVersions"), versions));
+    return result.versionsNotKept() > 0
+        ? json.put("oldVersionsNotKept", result.versionsNotKept())
+        : json;
+  }
+
+  private static ObjectNode withCounts(ObjectNode json, BucketComparison result) {
+    return json.put("same", result.same())
+        .put("changed", result.changed())
+        .put("different", result.different())
+        .put("undecided", result.undecided());
+  }
+
+  private static String counts(String label, BucketComparison result) {
+    return String.format(
+        Locale.ROOT,
+        "%s: %,d the same, %,d changed since the inventory, %,d different, %,d undecided",
+        label,
+        result.same(),
+        result.changed(),
+        result.different(),
+        result.undecided());
   }
 
   private String describe(BucketComparison result) {
     String text =
-        String.format(
-            Locale.ROOT,
-            "%s: %,d the same, %,d changed since the inventory, %,d different, %,d undecided",
-            result.bucket(),
-            result.same(),
-            result.changed(),
-            result.different(),
-            result.undecided());
+        counts(result.bucket(), result)
+            + result.versions().map(versions -> counts("\n  Old versions", versions)).orElse("");
+    if (result.versionsNotKept() > 0) {
+      text +=
+          String.format(
+              Locale.ROOT,
+              "\n  Old versions that were not compared, since the bucket keeps none: %,d",
+              result.versionsNotKept());
+    }
     if (result.withoutContentType() > 0) {
       text +=
           String.format(

@@ -1,5 +1,6 @@
 package quarry.meta.acceptance;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -9,10 +10,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -25,6 +29,7 @@ import quarry.meta.client.DeleteOp;
 import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Receipt;
 import quarry.meta.client.RenameOp;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
@@ -97,6 +102,52 @@ class CompareTest {
     asOf = beginInventory();
     client.delete(bucket, DeleteOp.of("numbered").versionId(newest));
     assertThat(compare(asOf, "key,size,etag\n").out()).contains("0 changed", "2 different");
+  }
+
+  @Test
+  void oldVersionsAreComparedTooAndOnlyALaterWriteExcusesOne() throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    StringBuilder rows = new StringBuilder("key,size,etag,modified,isLatest\n");
+    Map<String, String> oldest = new HashMap<>();
+    for (String key : List.of("kept", "lost", "pruned", "surplus")) {
+      for (int size = 1; size <= 3; size++) {
+        Receipt put = client.put(bucket, PutOp.of(key, size, "e" + size));
+        oldest.putIfAbsent(key, put.versionId().orElseThrow());
+        if (size > 1 || !key.equals("surplus")) {
+          rows.append("%s,%d,e%2$d,%s,%b\n".formatted(key, size, put.modified(), size == 3));
+        }
+      }
+    }
+    Consumer<String> removeOldest =
+        key -> client.delete(bucket, DeleteOp.of(key).versionId(requireNonNull(oldest.get(key))));
+    removeOldest.accept("lost");
+    Instant asOf = beginInventory();
+    removeOldest.accept("pruned");
+    put("kept", "lost", "lost", "surplus");
+
+    Cli.Run run = compare(asOf, rows.toString());
+
+    assertThat(run.out())
+        .contains(": 1 the same, 3 changed since the inventory, 0 different")
+        .contains("Old versions: 5 the same, 1 changed since the inventory, 2 different");
+    assertThat(run.err()).contains("lost' lacks an old version", "surplus' has an old version");
+    assertThat(run.code()).isEqualTo(4);
+    assertThat(isComplete(bucket)).isTrue();
+  }
+
+  @Test
+  void aBucketThatKeepsNoVersionsSaysSo() throws IOException {
+    put("a");
+    Instant asOf = beginInventory();
+
+    Cli.Run run =
+        compare(
+            asOf,
+            "key,size,etag,modified,isLatest\na,1,e,%s,true\na,2,f,%s,false\n"
+                .formatted(asOf, LONG_AGO));
+
+    assertThat(run.out()).contains("1 the same", "since the bucket keeps none: 1");
+    assertThat(run.code()).isZero();
   }
 
   @Test

@@ -1,5 +1,8 @@
 package quarry.meta.transfer;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /** How one bucket's keys compare with an inventory. Each key counts once. Not thread-safe. */
 public final class BucketComparison {
   private final String bucket;
@@ -11,6 +14,9 @@ public final class BucketComparison {
   final long sinceMs;
 
   boolean keepsVersions;
+
+  long versionsNotKept;
+  private @Nullable BucketComparison ofOldVersions;
 
   long same;
   long changed;
@@ -28,6 +34,29 @@ public final class BucketComparison {
     this.sinceMs = sinceMs;
     this.asOfMs = asOfMs;
     this.bucket = bucket;
+  }
+
+  BucketComparison ofOldVersions() {
+    if (ofOldVersions == null) {
+      ofOldVersions = new BucketComparison(bucket, asOfMs, sinceMs);
+      ofOldVersions.keepsVersions = true;
+    }
+    return ofOldVersions;
+  }
+
+  /** The same counts for old versions and delete markers, if any were compared. */
+  public Optional<BucketComparison> versions() {
+    return Optional.ofNullable(ofOldVersions);
+  }
+
+  /** The inventory's old versions, if the bucket keeps none. */
+  public long versionsNotKept() {
+    return versionsNotKept;
+  }
+
+  /** Whether nothing differs or is undecided, among its objects or its old versions. */
+  public boolean agrees() {
+    return different + undecided == 0 && (ofOldVersions == null || ofOldVersions.agrees());
   }
 
   public String bucket() {

@@ -29,6 +29,9 @@ record ChangesSince(QuarryClient client, long sinceMs) {
      */
     void onChange(Change change, long timeMs, boolean isUncovered);
 
+    /** Takes a change to an old version or a delete marker. */
+    void onOldVersion(Change change, long timeMs);
+
     /** The changes so far may be from before this time, whatever their own times say. */
     void onSetBack(long timeMs);
   }
@@ -132,6 +135,8 @@ record ChangesSince(QuarryClient client, long sinceMs) {
         boolean isUncovered =
             change.hasAfter() && noLongerOld.contains(Version.of(change, change.getAfter()));
         reader.onChange(change, entry.getTimeMs(), isUncovered);
+      } else if (change.getKind() == Change.Kind.OLD_VERSION) {
+        reader.onOldVersion(change, entry.getTimeMs());
       }
     }
   }

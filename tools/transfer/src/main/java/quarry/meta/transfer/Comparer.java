@@ -1,6 +1,7 @@
 package quarry.meta.transfer;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.ByteString;
 import java.io.IOException;
@@ -86,6 +87,19 @@ public final class Comparer {
    * @param scratch has room for the sorted rows
    */
   public List<BucketComparison> compare(Path scratch) throws IOException {
+    compareObjects(scratch, visitor);
+    if (results.stream().anyMatch(bucket -> bucket.keepsVersions || bucket.oldVersions > 0)) {
+      Map<String, BucketComparison> byName =
+          results.stream().collect(toMap(BucketComparison::bucket, bucket -> bucket));
+      new OldVersionComparer(client, byName, observer)
+          .compare(Source.inputsOf(sources), options, observer, scratch);
+    }
+    return results;
+  }
+
+  /** The same for their current objects alone. */
+  List<BucketComparison> compareObjects(Path scratch, Visitor follower) throws IOException {
+    visitor = follower;
     try (SortedInput rows = new SortedInput(scratch)) {
       InputReader.read(Source.inputsOf(sources), options, observer, rows);
       if (rows.dropped().bad() > 0) {
@@ -111,11 +125,6 @@ public final class Comparer {
     mismatches.settle();
     results.sort(Comparator.comparing(BucketComparison::bucket));
     return results;
-  }
-
-  List<BucketComparison> compare(Path scratch, Visitor follower) throws IOException {
-    visitor = follower;
-    return compare(scratch);
   }
 
   private void compareChunk(Chunk chunk) {

@@ -68,7 +68,7 @@ public final class Cutover {
 
   /** Returns every bucket of the inventories with its obstacles. Changes no object. */
   public SortedMap<String, List<String>> check(Comparer comparer, Path scratch) throws IOException {
-    List<BucketComparison> buckets = comparer.compare(scratch, new Walk());
+    List<BucketComparison> buckets = comparer.compareObjects(scratch, new Walk());
     objects.awaitAll();
     SortedMap<String, List<String>> obstacles = new TreeMap<>();
     buckets.forEach(bucket -> obstacles.put(bucket.bucket(), obstaclesOf(bucket)));

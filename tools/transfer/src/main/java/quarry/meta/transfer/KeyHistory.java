@@ -47,15 +47,20 @@ final class KeyHistory {
   KeyHistory(KeyRows key, List<StoredVersion> stored) {
     this.key = key;
     this.stored = stored;
+    this.rows = oldestFirst(key);
+    String ofRows = problemOf(key);
+    this.problem = ofRows != null ? ofRows : place();
+  }
+
+  static List<Row> oldestFirst(KeyRows key) {
     // A listing gives versions of the same second newest first, and an upload can end after a put
     // that has a later time.
-    this.rows = new ArrayList<>(key.rows().reversed());
+    List<Row> rows = new ArrayList<>(key.rows().reversed());
     rows.sort(
         Comparator.comparing((Row row) -> row.standing() != Row.Standing.OLD)
             .thenComparingLong(Row::rank)
             .thenComparingLong(row -> row.state().record().getModifiedMs()));
-    String ofRows = problemOf(key);
-    this.problem = ofRows != null ? ofRows : place();
+    return rows;
   }
 
   /** Returns why no versioned bucket would take these rows, or null. */

@@ -33,7 +33,19 @@ final class Mismatches implements ChangesSince.Reader {
       ", and the clocks disagree on whether it was written before that began; use a newer"
           + " inventory";
 
-  private record Name(String bucket, ByteString key) {}
+  /** A key's current object, or else those of its old versions that have one size. */
+  private record Name(String bucket, ByteString key, long versionSize) {
+    private static final long CURRENT = -1;
+    private static final long MARKER = -2;
+
+    Name(String bucket, ByteString key) {
+      this(bucket, key, CURRENT);
+    }
+
+    Name(String bucket, ByteString key, ObjectRecord version, boolean isMarker) {
+      this(bucket, key, isMarker ? MARKER : version.getSize());
+    }
+  }
 
   /**
    * Why the log may lack a write since an inventory, and why it may show an earlier one as such.
@@ -62,12 +74,33 @@ final class Mismatches implements ChangesSince.Reader {
   }
 
   void add(BucketComparison counts, ByteString key, Mismatch mismatch) {
+    add(counts, new Name(counts.bucket(), key), mismatch);
+  }
+
+  /**
+   * Adds an old version that only one side has. A later write to one of the key's versions of the
+   * same size explains it.
+   *
+   * @param listed its row, if that side is the inventory
+   */
+  void addVersion(BucketComparison counts, KeyState version, @Nullable Row listed) {
+    String cause =
+        listed == null
+            ? "has an old version that the inventory lacks"
+            : "lacks an old version that the inventory has, or has it with other fields";
+    Mismatch.Verdict verdict = Mismatch.Verdict.DIFFERENT;
+    add(
+        counts,
+        new Name(counts.bucket(), version.record().getKey(), version.record(), version.deleted()),
+        new Mismatch(listed, null, cause, new Mismatch.Verdicts(verdict, verdict)));
+  }
+
+  private void add(BucketComparison counts, Name name, Mismatch mismatch) {
     Row row = mismatch.listed();
     ObjectRecord listed = row == null ? ObjectRecord.getDefaultInstance() : row.state().record();
-    Name name = new Name(counts.bucket(), key);
     pending.put(name, new Pending(name, counts, mismatch));
     bytes +=
-        Math.max(key.size(), listed.getSerializedSize())
+        Math.max(name.key.size(), listed.getSerializedSize())
             + OVERHEAD_BYTES * (1L + listed.getUserMetadataCount());
     if (bytes > MAX_BYTES) {
       settle();
@@ -121,6 +154,16 @@ final class Mismatches implements ChangesSince.Reader {
         new Name(change.getBucket(), change.getMovedTo()),
         timeMs,
         moved -> moved.mismatch.listed() == null);
+  }
+
+  @Override
+  public void onOldVersion(Change change, long timeMs) {
+    ObjectRecord version = change.hasBefore() ? change.getBefore() : change.getAfter();
+    // One that has only become old cannot be why another is missing.
+    excuseIf(
+        new Name(change.getBucket(), change.getKey(), version, version.getDeleteMarker()),
+        timeMs,
+        found -> change.hasBefore() || found.mismatch.listed() == null);
   }
 
   private boolean explains(Change change, Pending found, boolean isUncovered) {
