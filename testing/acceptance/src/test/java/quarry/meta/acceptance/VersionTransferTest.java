@@ -402,6 +402,21 @@ class VersionTransferTest {
   }
 
   @Test
+  void aClientsTimeThatIsAWholeSecondByChanceTakesNoOtherVersionsRow() throws IOException {
+    cli.ok("mb", "chance", "--versioning", "enabled");
+    Instant begun = begin("chance");
+    for (long timeMs : List.of(5000L, 5400L)) {
+      client
+          .withObjectModel()
+          .put("chance", PutOp.of("k", 1, "a").modified(Instant.ofEpochMilli(timeMs)));
+    }
+    Path file = csv(List.of("k,1,a,5000,y,true,false", "k,1,a,5000,x,false,false"));
+
+    assertThat(importFile(0, file, "--bucket", "chance", "--as-of", begun).get("unchanged").asInt())
+        .isEqualTo(2);
+  }
+
+  @Test
   void anUploadThatEndedAfterALaterPutKeepsItsPlace() throws IOException {
     cli.ok("mb", "slow", "--versioning", "enabled");
     String put = "k,1,put,2001,a,false,false";

@@ -46,7 +46,7 @@ final class VersionMatches {
       }
     }
     // An import's own records go first, or a neighbour with the same bytes might take their rows.
-    pass(0, 0, SameObject::isVersion);
+    pass(0, 0, (row, version) -> !isRoundByChance(version) && SameObject.isVersion(row, version));
     long marginMs = Age.CLOCK_MARGIN.toMillis();
     pass(marginMs, marginMs, SameObject::isVersion);
     pass(0, Long.MAX_VALUE / 2, SameObject::isUploadOf);
@@ -95,6 +95,12 @@ final class VersionMatches {
           ofTime.remove(version.rank());
           return ofTime.isEmpty() ? null : ofTime;
         });
+  }
+
+  /** A listing gives that time to every version of the same second. */
+  private static boolean isRoundByChance(Present version) {
+    return version.writer() == Present.Writer.CLIENT
+        && version.state().record().getModifiedMs() % 1000 == 0;
   }
 
   private static long timeOf(StoredVersion version) {
