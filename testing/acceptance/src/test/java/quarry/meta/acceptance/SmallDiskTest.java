@@ -30,6 +30,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.client.DeleteOp;
+import quarry.meta.client.OutcomeUnknownException;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.client.QuarryException;
@@ -322,7 +323,8 @@ class SmallDiskTest {
     for (int batch = from; ; batch++) {
       try {
         client.batch("data", puts(batch));
-      } catch (UnavailableException e) {
+      } catch (UnavailableException | OutcomeUnknownException e) {
+        // The second is that same refusal, of a batch that had been sent to an earlier leader too.
         if (!String.valueOf(e.getMessage()).contains("short of disk space")) {
           throw e;
         }
