@@ -140,7 +140,7 @@ These held for 0.6.0.
 
 ### One endpoint for jobs
 
-A later page goes to the side that issued its continuation token, [with a rare exception](../docs/reference/known-issues.md). If that was a listener and none can answer, the page gets 503.
+A later page goes to the side that issued its continuation token, [with a rare exception](../README.md#known-issues). If that was a listener and none can answer, the page gets 503.
 [`status` and the metrics](../docs/operations/monitoring.md) count, by bucket, the reads that listeners answered, and why they left the others. They do not see reads that the proxy sends straight to Quarry.
 
 ### One endpoint for jobs: setting it up

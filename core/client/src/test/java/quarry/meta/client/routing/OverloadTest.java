@@ -6,12 +6,15 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.Write;
 
 /** A client of one listener that answers four reads a millisecond. */
 class OverloadTest {
@@ -26,6 +29,22 @@ class OverloadTest {
   void connect() {
     listener.answersAtOnce = PEAK_PER_MS;
     cluster.stream(STAT, 100, 1);
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/overload.md", withExceptions = AssertionError.class)
+  void atThreeTimesTheLeadersPeakMostOfThatPeakIsStillWritten() {
+    Request write =
+        Request.newBuilder().setWrite(Write.newBuilder().setDelete(Delete.newBuilder())).build();
+    cluster.node("v1").answersAtOnce = 1;
+    cluster.offer(write, 6000, 3);
+
+    List<Result> during = cluster.offer(write, 3000, 3);
+    cluster.offer(write, (int) ScriptedCluster.TIMEOUT_MS, 3);
+    during.forEach(cluster::finish);
+
+    assertThat(during.stream().filter(OverloadTest::succeeded).count())
+        .isGreaterThan(3000 * 80 / 100);
   }
 
   @Test
