@@ -65,6 +65,21 @@ class S3ReadTest extends S3Fixture {
     assertThat(node.requests).containsExactly(request("stat {bucket:'logs' key:'k'}"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"\uffff, =?UTF-8?B?77+/?=", "\ufffe, =?UTF-8?B?77++?=", "é<, é<"})
+  void anEtagOrAClassThatXmlLacksIsListedAsAHeaderHasIt(String stored, String shown) {
+    var odd = ObjectRecord.newBuilder().setKey(ByteString.copyFromUtf8("k"));
+    odd.setEtag(stored).setStorageClass(stored);
+    node.script(_ -> Replies.ok(1, ObjectPage.newBuilder().addObjects(odd).build()));
+    S3Object object = s3.listObjectsV2(r -> r.bucket("logs")).contents().getFirst();
+    node.script(_ -> Replies.ok(1, VersionPage.newBuilder().addVersions(odd).build()));
+    var version = s3.listObjectVersions(r -> r.bucket("logs")).versions().getFirst();
+
+    assertThat(List.of(object.eTag(), version.eTag())).containsOnly('"' + shown + '"');
+    assertThat(List.of(object.storageClassAsString(), version.storageClassAsString()))
+        .containsOnly(shown);
+  }
+
   @Test
   void theProxysReadsRequireTheMarkWhichNoBucketHasBeforeTheUpgrade() {
     node.refuse(ErrorCode.UPGRADE_REQUIRED);

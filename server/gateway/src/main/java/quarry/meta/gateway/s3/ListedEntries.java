@@ -124,11 +124,11 @@ final class ListedEntries {
         // A client would send an empty etag to Quarry in If-Match.
         out.add(template.keyToSizeWithoutEtag);
       } else {
-        writeText(etag, out.add(template.keyToEtag));
+        writeLabel(etag, out.add(template.keyToEtag));
         out.add(AFTER_ETAG);
       }
       out.addDecimal(page.size());
-      writeText(page.storageClass(), out.add(AFTER_SIZE));
+      writeLabel(page.storageClass(), out.add(AFTER_SIZE));
       out.add(AFTER_CLASS);
       if (showsRestores && RestoreStatus.mayHaveOne(page.storageClass().copy().toStringUtf8())) {
         ObjectRecord record = page.record();
@@ -162,11 +162,11 @@ final class ListedEntries {
     } else if (version.getEtag().isEmpty()) {
       out.add("<Size>");
     } else {
-      writeText(version.getEtag(), out.add("<ETag>&quot;"));
+      writeLabel(version.getEtag(), out.add("<ETag>&quot;"));
       out.add(AFTER_ETAG);
     }
     String storageClass = StorageClasses.of(version);
-    writeText(storageClass, out.addDecimal(version.getSize()).add(AFTER_SIZE));
+    writeLabel(storageClass, out.addDecimal(version.getSize()).add(AFTER_SIZE));
     out.add(AFTER_CLASS);
     if (showsRestores && RestoreStatus.mayHaveOne(storageClass)) {
       RestoreStatus.write(version, areRestoresRecorded, out);
@@ -178,9 +178,9 @@ final class ListedEntries {
     writeName(name.toByteArray(), 0, name.size(), out);
   }
 
-  private static void writeText(String text, ByteBuilder out) {
+  private static void writeLabel(String text, ByteBuilder out) {
     byte[] utf8 = text.getBytes(UTF_8);
-    XmlText.append(utf8, 0, utf8.length, out);
+    XmlText.appendLabel(utf8, 0, utf8.length, out);
   }
 
   private void writeName(ListedPage.Span name, ByteBuilder out) {
@@ -196,8 +196,8 @@ final class ListedEntries {
     }
   }
 
-  private static void writeText(ListedPage.Span text, ByteBuilder out) {
-    XmlText.append(text.bytes(), text.offset(), text.length(), out);
+  private static void writeLabel(ListedPage.Span text, ByteBuilder out) {
+    XmlText.appendLabel(text.bytes(), text.offset(), text.length(), out);
   }
 
   private static byte[] ascii(String markup) {

@@ -197,7 +197,7 @@ final class ObjectCopy {
             .markup("<LastModified>")
             .time(result.getModifiedMs())
             .markup("</LastModified>")
-            .element("ETag", '"' + etag + '"')
+            .element("ETag", '"' + XmlText.label(etag) + '"')
             .finish(OK);
     Long sourceId = sourceId(request);
     if (sourceId != null) {

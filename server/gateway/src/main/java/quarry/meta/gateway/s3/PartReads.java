@@ -34,7 +34,7 @@ final class PartReads {
     xml.element("Key", asked.getKey().toStringUtf8());
     xml.element("UploadId", UploadIds.format(asked.getUploadId()))
         .markup(Xml.INITIATOR + Xml.OWNER);
-    xml.element("StorageClass", StorageClasses.of(page.getRecord()));
+    xml.element("StorageClass", XmlText.label(StorageClasses.of(page.getRecord())));
     xml.element("PartNumberMarker", String.valueOf(asked.getAfterNumber()));
     xml.element("MaxParts", String.valueOf(asked.getMaxParts()));
     // As in a listing of objects, a page that may hold nothing ends the walk.
@@ -46,7 +46,7 @@ final class PartReads {
     for (Part part : page.getPartsList()) {
       xml.markup("<Part><PartNumber>").number(part.getNumber()).markup("</PartNumber>");
       xml.markup("<LastModified>").time(page.getRecord().getModifiedMs()).markup("</LastModified>");
-      xml.element("ETag", '"' + part.getEtag() + '"');
+      xml.element("ETag", '"' + XmlText.label(part.getEtag()) + '"');
       xml.markup("<Size>").number(part.getSize()).markup("</Size></Part>");
     }
     return xml;

@@ -86,7 +86,8 @@ final class UploadListing {
   private void append(Xml xml, ObjectRecord upload) {
     xml.markup("<Upload>").element("Key", shown(upload.getKey().toStringUtf8()));
     xml.element("UploadId", UploadIds.format(upload.getUploadId()));
-    xml.markup(Xml.INITIATOR + Xml.OWNER).element("StorageClass", StorageClasses.of(upload));
+    xml.markup(Xml.INITIATOR + Xml.OWNER)
+        .element("StorageClass", XmlText.label(StorageClasses.of(upload)));
     xml.markup("<Initiated>").time(upload.getModifiedMs()).markup("</Initiated></Upload>");
     xml.endEntry(call.maxResponseBytes());
   }

@@ -3,6 +3,7 @@ package quarry.meta.gateway.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static quarry.meta.protocol.rows.Words.ONES;
 
+import java.util.regex.Pattern;
 import quarry.meta.gateway.http.ByteBuilder;
 import quarry.meta.protocol.rows.Words;
 
@@ -15,7 +16,33 @@ final class XmlText {
   /** The first byte of U+FFFE and U+FFFF, which XML lacks, and of many characters that it has. */
   private static final int NONCHARACTER_START = 0xef;
 
+  private static final Pattern FORBIDDEN =
+      Pattern.compile("[\\x00-\\x1f\\ufffe\\uffff&&[^\t\n\r]]");
+
   private XmlText() {}
+
+  /**
+   * Returns an etag or a storage class as XML can carry it. No URL encoding covers those, so one
+   * that would spoil its page becomes the word that a header has for it.
+   */
+  static String label(String text) {
+    return !EncodedWords.isPrintableAscii(text) && FORBIDDEN.matcher(text).find()
+        ? EncodedWords.encodeIfNeeded(text)
+        : text;
+  }
+
+  /** Appends a {@link #label}. */
+  static void appendLabel(byte[] utf8, int offset, int count, ByteBuilder out) {
+    for (int i = offset; i < offset + count; i++) {
+      // Bytes outside ASCII are negative.
+      if (utf8[i] < ' ') {
+        byte[] shown = label(new String(utf8, offset, count, UTF_8)).getBytes(UTF_8);
+        append(shown, 0, shown.length, out);
+        return;
+      }
+    }
+    append(utf8, offset, count, out);
+  }
 
   /** Appends valid UTF-8. */
   static void append(byte[] utf8, int offset, int count, ByteBuilder out) {
