@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -46,6 +47,20 @@ class Http2BystanderTest extends Http2Fixture {
     exchange();
     assertThat(budget.usedBytes()).isZero();
     assertEveryStreamIsFree();
+  }
+
+  /** HAProxy sends one for a request whose head it has not sent. */
+  @Test
+  void aResetOfAStreamThatWasNeverOpenedEndsNoOther() {
+    ask("stat", "writer");
+    int waiting = lastStream;
+    lastStream += 2;
+    frames.reset(lastStream);
+    exchange();
+    answerAll();
+
+    assertThat(exchange()).contains(waiting + ": body");
+    assertAReadIsAnswered();
   }
 
   private void begin(SplittableRandom random) {

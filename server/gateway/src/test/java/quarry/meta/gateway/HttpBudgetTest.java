@@ -47,9 +47,11 @@ class HttpBudgetTest {
     assertThat(send(caller, head("stat", "wrong", LARGE))).startsWith("HTTP/1.1 401");
     assertThat(send(caller, " ".repeat(LARGE - 1))).isEmpty();
     assertThat(budget.usedBytes()).isZero();
+    assertThat(caller.isOpen()).isTrue();
 
     send(caller, " " + post("stat", STAT));
-    assertThat(unanswered).hasSize(1);
+    assertThat(unanswered).isEmpty();
+    assertThat(caller.isOpen()).isFalse();
   }
 
   @Test

@@ -24,7 +24,9 @@ import quarry.meta.protocol.budget.ConnectionBudget;
 /**
  * Serves one HTTP/1.1 connection's requests one at a time and in order. A body is kept only once
  * its head has been admitted and its memory paid for. Any other is read and dropped, not cut off,
- * because most clients see a reply only after they have sent everything. Event loop only.
+ * because most clients see a reply only after they have sent everything. The connection then ends:
+ * a proxy may have sent less than was stated, and the next bytes would be another caller's. Event
+ * loop only.
  */
 final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
     implements Exchange.Sender {
@@ -135,7 +137,11 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
     exchange = null;
     HttpRequest request = answered.head();
     boolean bodyFollows = answered.bodyFollows;
-    boolean keepAlive = !caller.draining && bodyFollows && !answered.endsConnection();
+    boolean keepAlive =
+        !caller.draining
+            && bodyFollows
+            && !answered.endsConnection()
+            && !(inBody && RequestDecoder.statedLength(request) > 0);
     if (!keepAlive) {
       response.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
     } else if (!request.protocolVersion().isKeepAliveDefault()) {

@@ -47,6 +47,7 @@ final class Http2Codec extends Http2ConnectionHandler {
   private static final int PREFACE_BYTES = 24;
   private static final int TYPE_OFFSET = 3;
   private static final int FLAGS_OFFSET = 4;
+  private static final int STREAM_OFFSET = 5;
 
   /** HTTP/2 counts 32 bytes more for each header. {@link Http2Requests} limits their text. */
   private static final int MAX_HEAD_BYTES = 64 << 10;
@@ -114,12 +115,29 @@ final class Http2Codec extends Http2ConnectionHandler {
     } else if (payload > DEFAULT_MAX_FRAME_SIZE) {
       in.skipBytes(in.readableBytes());
       throw Http2Exception.connectionError(Http2Error.FRAME_SIZE_ERROR, "a frame is too long");
+    } else if (in.readableBytes() >= length && resetsUnopenedStream(in, at)) {
+      in.skipBytes(length);
     } else if (in.readableBytes() >= length) {
       headBytes = !awaitsPreface && leavesHeadUnfinished(in, at) ? headBytes + length : 0;
       awaitsPreface = false;
       caller.budget.setReceiving(headBytes > 0);
       super.decode(context, in.readSlice(length), out);
     }
+  }
+
+  /**
+   * HAProxy before 3.5 sends this when a job hangs up before its head has left. By RFC 9113 it
+   * would end the connection, and with it other jobs' requests.
+   */
+  private boolean resetsUnopenedStream(ByteBuf in, int frameAt) {
+    if (awaitsPreface
+        || headBytes > 0
+        || in.getByte(frameAt + TYPE_OFFSET) != Http2FrameTypes.RST_STREAM) {
+      return false;
+    }
+    int stream = in.getInt(frameAt + STREAM_OFFSET);
+    return connection().remote().isValidStreamId(stream)
+        && !connection().streamMayHaveExisted(stream);
   }
 
   private static boolean leavesHeadUnfinished(ByteBuf in, int frameAt) {

@@ -5,8 +5,11 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.util.List;
 
@@ -42,6 +45,20 @@ final class RequestDecoder extends HttpRequestDecoder {
             .setMaxHeaderSize(MAX_HEADER_BYTES));
     this.channel = channel;
     this.onReadingResumed = onReadingResumed;
+  }
+
+  /** The length of a well-formed request's body, or the greatest number if it comes in chunks. */
+  static long statedLength(HttpRequest head) {
+    return HttpUtil.isTransferEncodingChunked(head)
+        ? Long.MAX_VALUE
+        : Long.parseLong(head.headers().get(HttpHeaderNames.CONTENT_LENGTH, "0"));
+  }
+
+  /** As in RFC 9112, 6.3. Netty would give eight bytes to an old handshake of WebSocket. */
+  @Override
+  protected boolean isContentAlwaysEmpty(HttpMessage head) {
+    return !head.headers().contains(HttpHeaderNames.CONTENT_LENGTH)
+        && !head.headers().contains(HttpHeaderNames.TRANSFER_ENCODING);
   }
 
   void pause() {

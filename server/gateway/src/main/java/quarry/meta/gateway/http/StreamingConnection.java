@@ -47,6 +47,7 @@ public final class StreamingConnection extends SimpleChannelInboundHandler<HttpO
   }
 
   private enum Mark {
+    MALFORMED_HEAD,
     END_OF_BODY,
     END_OF_CONNECTION
   }
@@ -78,7 +79,7 @@ public final class StreamingConnection extends SimpleChannelInboundHandler<HttpO
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message.decoderResult().isFailure()) {
-      arrived.add(Mark.END_OF_CONNECTION);
+      arrived.add(message instanceof HttpRequest ? Mark.MALFORMED_HEAD : Mark.END_OF_CONNECTION);
     } else if (message instanceof HttpContent piece) {
       arrived.add(ByteBuffer.wrap(ByteBufUtil.getBytes(piece.content())));
     } else {
@@ -104,7 +105,11 @@ public final class StreamingConnection extends SimpleChannelInboundHandler<HttpO
     try {
       StreamedRequest request;
       do {
-        request = new StreamedRequest((HttpRequest) take());
+        if (!(take() instanceof HttpRequest head)) {
+          refuseMalformedHead();
+          return;
+        }
+        request = new StreamedRequest(head);
         handler.serve(request);
         // Most clients see a reply only after they have sent everything.
         if (!request.awaitsConsent) {
@@ -118,6 +123,15 @@ public final class StreamingConnection extends SimpleChannelInboundHandler<HttpO
     } finally {
       channel.close();
     }
+  }
+
+  private void refuseMalformedHead() throws CallerGone {
+    Response refusal = Response.empty(HttpResponseStatus.BAD_REQUEST);
+    refusal.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+    await(ResponseEncoder.send(channel, refusal, false));
+    channel.eventLoop().execute(() -> LingeringClose.begin(channel, () -> false));
+    channel.config().setAutoRead(true);
+    channel.closeFuture().awaitUninterruptibly();
   }
 
   private Object take() throws IOException {
@@ -148,10 +162,15 @@ public final class StreamingConnection extends SimpleChannelInboundHandler<HttpO
     private ByteBuffer piece = ByteBuffer.allocate(0);
     private boolean awaitsConsent;
     private boolean hasEnded;
+    private long bytesToCome;
+
+    /** If so, a proxy may have sent less than was stated, and then another caller's request. */
+    private boolean wasAnsweredEarly;
 
     private StreamedRequest(HttpRequest head) {
       this.head = head;
       this.awaitsConsent = HttpUtil.is100ContinueExpected(head);
+      this.bytesToCome = RequestDecoder.statedLength(head);
     }
 
     public HttpRequest head() {
@@ -186,6 +205,7 @@ public final class StreamingConnection extends SimpleChannelInboundHandler<HttpO
       while (!hasEnded && !piece.hasRemaining()) {
         if (take() instanceof ByteBuffer next) {
           piece = next;
+          bytesToCome -= next.remaining();
         } else {
           hasEnded = true;
         }
@@ -195,12 +215,14 @@ public final class StreamingConnection extends SimpleChannelInboundHandler<HttpO
 
     private boolean keepsConnection() {
       return !awaitsConsent
+          && !wasAnsweredEarly
           && head.protocolVersion().isKeepAliveDefault()
           && HttpUtil.isKeepAlive(head);
     }
 
     /** Sends a response, and then the rest of the body whose length it states. */
     public void respond(Response response, InputStream rest) throws IOException {
+      wasAnsweredEarly = !hasEnded && bytesToCome > 0;
       if (!keepsConnection()) {
         response.add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
       }
