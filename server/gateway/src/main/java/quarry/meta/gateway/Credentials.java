@@ -58,7 +58,11 @@ public interface Credentials {
     }
   }
 
-  /** Returns the key with this access key id, or null if there is none. */
+  /**
+   * Returns the key with this access key id, or null if this node has none.
+   *
+   * @throws Refusal if no node would accept the key, or if this one cannot tell yet
+   */
   @Nullable S3Key s3Key(String accessKey);
 
   /** Returns the rights of a bearer token's holder, or null if the token is unknown. */

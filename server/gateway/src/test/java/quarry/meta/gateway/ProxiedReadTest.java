@@ -212,6 +212,42 @@ class ProxiedReadTest {
         .contains("x-quarry-route: quarry");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "=writer/, =notyet/, 503",
+    "Host: localhost, Host: s3.test, 503",
+    "[0-9]{8}(?=[T/]), 20200101, 503",
+    "Host: localhost, Host: a:b, 400",
+    "token=AQ, token=AR, 403"
+  })
+  void aLaterPageIsRefusedForGoodOnlyIfItIsWrong(String from, String to, int status)
+      throws IOException {
+    String page = signed("GET", "/logs?list-type=2&continuation-token=AQ").replaceAll(from, to);
+
+    for (String proxy : List.of(ONE_PASS, TWO_PASSES)) {
+      assertThat(send(page, proxy)).startsWith("HTTP/1.1 " + status).contains("route: same");
+    }
+    assertThat(atStore).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "HEAD, /logs/a, 200",
+    "HEAD, /a, 200",
+    "GET, /logs?list-type=2, 200",
+    "GET, /?list-type=2, 200",
+    "GET, /logs/a?list-type=2, 503",
+    "POST, /logs?quarry-meta=stat, 503"
+  })
+  void aNodeThatLacksTheJobsHostNameLeavesItsReadsToOthers(String method, String url, int status)
+      throws IOException {
+    String request = signed(method, url).replace("Host: localhost", "Host: s3.test");
+
+    assertThat(send(request, ONE_PASS)).startsWith("HTTP/1.1 " + status);
+    assertThat(atStore).hasSize(status == 200 ? 1 : 0);
+    assertThat(node.requests).isEmpty();
+  }
+
   @Test
   void theStoreGetsTheRequestAsItWasSignedAndTheProxyGetsItsReply() throws IOException {
     String head = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\nA: b\r\n\r\n";

@@ -64,7 +64,7 @@ class ForwardingTest {
   @Order(1)
   void aListenersTokenNeverReachesTheStore() throws IOException {
     assertThat(python("later_pages"))
-        .isEqualTo("200 listener\n400 listener\n403 listener\n403 listener\n");
+        .isEqualTo("200 listener\n400 listener\n503 listener\n503 listener\n");
   }
 
   @Test

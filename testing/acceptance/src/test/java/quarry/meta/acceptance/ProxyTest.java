@@ -91,7 +91,7 @@ class ProxyTest {
             head_object, limited key, presigned: store 200
             head_object, hidden from that key: store 403
             list_objects_v2, hidden from that key: store 403
-            list_objects_v2, that key with a listener's token: listener 403
+            list_objects_v2, that key with a listener's token: listener 503
             list_objects_v2, that token and a payer: listener 400
             get_object: store 200
             get_object, at the top: store 200

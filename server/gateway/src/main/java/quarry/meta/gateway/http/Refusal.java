@@ -12,19 +12,31 @@ public final class Refusal extends RuntimeException {
   private final int status;
   private final String code;
   private final String detail;
+  private final boolean isLocal;
 
   private final transient Map<String, String> headers;
 
   public Refusal(int status, String code, String detail) {
-    this(status, code, detail, Map.of());
+    this(status, code, detail, Map.of(), /* isLocal= */ false);
   }
 
-  private Refusal(int status, String code, String detail, Map<String, String> headers) {
+  private Refusal(
+      int status, String code, String detail, Map<String, String> headers, boolean isLocal) {
     super(detail, null, false, false);
+    this.isLocal = isLocal;
     this.headers = headers;
     this.status = status;
     this.code = code;
     this.detail = detail;
+  }
+
+  /** A refusal that rests on this node's own keys, names or clock. The request may be sound. */
+  public static Refusal local(int status, String code, String detail) {
+    return new Refusal(status, code, detail, Map.of(), /* isLocal= */ true);
+  }
+
+  public boolean isLocal() {
+    return isLocal;
   }
 
   public static Refusal invalidArgument(String detail) {
@@ -55,7 +67,7 @@ public final class Refusal extends RuntimeException {
   public Refusal withHeaders(Map<String, String> more) {
     Map<String, String> all = new TreeMap<>(headers);
     all.putAll(more);
-    return new Refusal(status, code, detail, all);
+    return new Refusal(status, code, detail, all, isLocal);
   }
 
   public Map<String, String> headers() {

@@ -20,6 +20,7 @@ final class Hosts {
   /** Without its port, and without the dot that may end a full name. */
   private static final Pattern HOST = Pattern.compile("(\\[[^]]+]|[^:]*[^:.])\\.?(:[0-9]*)?");
 
+  private static final String CODE = "InvalidRequest";
   private static final String WILDCARD = "*.";
 
   private static final String HOW =
@@ -41,7 +42,7 @@ final class Hosts {
     if (known == null) {
       Matcher host = HOST.matcher(header);
       if (!host.matches()) {
-        throw refusal("the Host header " + Texts.quote(header) + " is not a host");
+        throw new Refusal(400, CODE, "the Host header " + Texts.quote(header) + " is not a host");
       }
       known = bucketOf(host.group(1).toLowerCase(Locale.ROOT));
       buckets.put(header, known);
@@ -81,6 +82,6 @@ final class Hosts {
   }
 
   private static Refusal refusal(String detail) {
-    return new Refusal(400, "InvalidRequest", detail);
+    return Refusal.local(400, CODE, detail);
   }
 }

@@ -72,13 +72,20 @@ final class JobCalls {
     }
   }
 
-  /** The proxy would make a 503 of a 421, and the job would retry in vain. */
   static Response render(S3FrontEnd port, Exchange exchange, Refusal refusal) {
-    Refusal shown =
-        refusal.status().code() == 421
-            ? new Refusal(409, "BucketNotComplete", refusal.getMessage())
-            : refusal;
-    return marked(port, JsonFrontEnd.errorResponse(exchange, shown));
+    return marked(port, JsonFrontEnd.errorResponse(exchange, shown(exchange.head(), refusal)));
+  }
+
+  private static Refusal shown(HttpRequest head, Refusal refusal) {
+    int status = refusal.status().code();
+    if (status == 421) {
+      // The proxy would make a 503 of it, and the job would retry in vain.
+      return new Refusal(409, "BucketNotComplete", refusal.getMessage());
+    } else if (refusal.isLocal() && status != 403 && head.headers().contains(ProxiedRead.PROXY)) {
+      // The proxy tries another listener. A 403 already tells the job to use S3.
+      return new Refusal(503, "Unavailable", refusal.getMessage());
+    }
+    return refusal;
   }
 
   private static Response marked(S3FrontEnd port, Response response) {

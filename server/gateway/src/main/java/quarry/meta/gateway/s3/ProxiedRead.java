@@ -23,7 +23,8 @@ import quarry.meta.gateway.http.Response;
  *
  * <p>Nothing is forwarded for a proxy that has not shown its secret. A later page is never
  * forwarded. Nor is a read for which the node is unavailable, since the store reads through nodes
- * too. Event loop only.
+ * too. A later page that the node cannot give gets 503, so that another node is asked, unless the
+ * request itself is wrong. Event loop only.
  */
 final class ProxiedRead {
   /** The proxy's secret, a comma, and the caller's address if the node is to forward. */
@@ -62,6 +63,9 @@ final class ProxiedRead {
   private @Nullable Target target;
   private @Nullable String tenant;
   private boolean isKnownToHaveNoBody;
+
+  /** Why the node refuses a request that another node, or the store, may accept. */
+  private @Nullable String localObjection;
 
   /** False if the caller may be naming a tenant's key without having its secret. */
   private boolean speaksForItsKey = true;
@@ -108,6 +112,9 @@ final class ProxiedRead {
       }
       return direct.admit(exchange, request, signed).serve();
     } catch (Refusal refusal) {
+      if (refusal.isLocal()) {
+        localObjection = refusal.getMessage();
+      }
       speaksForItsKey = tenant != null || refusal.code().equals(SignatureChecker.UNKNOWN_KEY);
       if (tenant == null && provedStore() != null) {
         exchange.grant(PROXYS_RIGHTS);
@@ -123,18 +130,15 @@ final class ProxiedRead {
     Outcome outcome = outcomeOf(own);
     port.support().counter().countRead(target == null ? "" : target.bucket(), outcome);
     AsciiString route = routeAfter(outcome);
-    boolean isLaterPage = outcome != Outcome.ANSWERED && ProxyPolicy.isLaterPage(head, target);
-    if (outcome == Outcome.ANSWERED
-        || outcome == Outcome.UNAVAILABLE
-        || (isLaterPage && own.status().code() != 421)
-        || hasNoWayToStore()) {
+    if (outcome == Outcome.ANSWERED || outcome == Outcome.UNAVAILABLE || isFinal(own)) {
       own.add(ROUTE, route);
       return false;
     }
     own.release();
     exchange.setIndex(0);
-    if (isLaterPage) {
-      refuse(503, "this listing began on a listener, which cannot go on: " + outcome, route);
+    if (ProxyPolicy.isLaterPage(head, target)) {
+      String why = Objects.requireNonNullElse(localObjection, outcome.toString());
+      refuse(503, "this listing began on a listener, which cannot go on: " + why, route);
     } else if (callerAddress.isEmpty()) {
       refuse(421, "only the store can answer: " + outcome, route);
     } else {
@@ -143,9 +147,18 @@ final class ProxiedRead {
     return true;
   }
 
-  /** Its retries would come here again, so it gets the node's own refusal. */
-  private boolean hasNoWayToStore() {
-    return !speaksForItsKey && !callerAddress.isEmpty() && !ProxyPolicy.mayForward(head, target);
+  /** Whether the request itself is wrong, and no retry would take it to the store. */
+  private boolean isFinal(Response refusal) {
+    if (localObjection != null || refusal.status().code() == 421) {
+      return false;
+    }
+    return ProxyPolicy.isLaterPage(head, target)
+        || (!speaksForItsKey && !callerAddress.isEmpty() && !mayForward());
+  }
+
+  private boolean mayForward() {
+    boolean isHostUnknown = target == null && localObjection != null;
+    return ProxyPolicy.mayForward(head, isHostUnknown ? ProxyPolicy.guessTarget(head) : target);
   }
 
   private static Outcome outcomeOf(Response own) {
@@ -191,7 +204,7 @@ final class ProxiedRead {
         || !store.isReachable()
         || left.compareTo(LEAST_FOR_STORE) < 0
         || !isKnownToHaveNoBody
-        || !ProxyPolicy.mayForward(head, target)) {
+        || !mayForward()) {
       port.support().counter().countForwarded(false);
       refuse(503, "this node cannot forward the request to the store; retry", withoutNode(route));
       return;

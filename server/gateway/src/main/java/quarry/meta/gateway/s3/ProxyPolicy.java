@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import java.util.EnumSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.gateway.http.Refusal;
 
 /** Which of the proxy's requests a node may answer, and which it may forward to the store. */
 final class ProxyPolicy {
@@ -62,6 +63,18 @@ final class ProxyPolicy {
    */
   static boolean isLaterPage(HttpRequest head, @Nullable Target target) {
     return target == null ? head.uri().contains(TOKEN) : !target.parameterOrEmpty(TOKEN).isEmpty();
+  }
+
+  /**
+   * Reads the URL without its host, which is enough for {@link #mayForward}: the proxy has told
+   * listings from reads of objects. Returns null if the URL is malformed.
+   */
+  static @Nullable Target guessTarget(HttpRequest head) {
+    try {
+      return Target.parse(head.uri(), head.uri().startsWith("/?") ? "in-host" : "");
+    } catch (Refusal _) {
+      return null;
+    }
   }
 
   /** Only a HEAD, or a first page of ListObjectsV2, whose URL can be sent on byte for byte. */

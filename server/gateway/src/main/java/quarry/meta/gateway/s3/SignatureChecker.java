@@ -39,7 +39,7 @@ final class SignatureChecker {
     Credentials.S3Key issued =
         credentials.s3Key(kept == null ? signature.accessKey() : kept.accessKey);
     if (issued == null) {
-      throw new Refusal(403, UNKNOWN_KEY, "the access key is unknown or revoked");
+      throw Refusal.local(403, UNKNOWN_KEY, "the access key is unknown or revoked");
     }
     checkTime(signature, target);
     SigningKey key =
@@ -64,7 +64,7 @@ final class SignatureChecker {
       throw Refusal.accessDenied("the presigned URL has expired");
     }
     if (expired || ageSeconds < -Signature.MAX_SKEW_SECONDS) {
-      throw new Refusal(
+      throw Refusal.local(
           403, "RequestTimeTooSkewed", "the request's time is over 15 minutes from this node's");
     }
   }

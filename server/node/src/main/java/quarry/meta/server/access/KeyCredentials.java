@@ -20,10 +20,11 @@ record KeyCredentials(NodeSecurity security, Gatekeeper gatekeeper) implements C
     AccessKeys.Key key = adopted != null ? adopted : security.accessKeys().find(accessKey);
     if (key == null) {
       requireHeld(accessKey);
+      return null;
+    } else if (!isValid(key)) {
+      throw new Refusal(403, "InvalidAccessKeyId", "the access key is unknown or revoked");
     }
-    return key != null && isValid(key)
-        ? new S3Key(key.secret(), new KeyRights(key.grant(), gatekeeper))
-        : null;
+    return new S3Key(key.secret(), new KeyRights(key.grant(), gatekeeper));
   }
 
   @Override

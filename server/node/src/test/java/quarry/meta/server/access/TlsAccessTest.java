@@ -352,7 +352,9 @@ class TlsAccessTest {
     await().until(() -> access.httpCredentials().s3Key("AKIA1") != null);
 
     access.offerRevocations(new KeyAdoption(authority).revokeAdoptedKeys().text());
-    assertThat(access.httpCredentials().s3Key("AKIA1")).isNull();
+    assertThatThrownBy(() -> access.httpCredentials().s3Key("AKIA1"))
+        .isInstanceOfSatisfying(Refusal.class, e -> assertThat(e.isLocal()).isFalse())
+        .hasMessageContaining("revoked");
 
     new KeyAdoption(authority).adopt("writer AKIA2 hush-again whole");
     await().until(() -> access.httpCredentials().s3Key("AKIA2") != null);
