@@ -31,8 +31,11 @@ So the two worlds in which either copy survived give the archiver the same bytes
 
 Nodes of 0.5.0 do not mark their kept pages, so the rule holds once the nodes are upgraded.
 
+Only new evidence would lift the limit. If the replicated state kept the log's hash at some past indexes, such as each power of two, a kept log would be proved up to the last of those that it has. That needs a new format level, and was not built.
+
 ## Tests
 
 `GapFillerTest.aKeptLogIsTakenJustIfItsHashesLeadToWhatIsProved` offers random stretches, half of them a clone's, and wants exactly the provable ones. It and `anArchiverThatIsBehindLeavesAClonesKeptLogAndTakesTheLogAfterIt` fail without the check.
+`soAreThoseOfAKeptLogThatEndsInAGap` shows the cost, and is expected to fail.
 
 `testing/cases/archiver-and-a-clones-kept-log` makes a clone of real programs, by starting one image of a voter twice with the same random start id. The archiver of 0.5.0 exports the clone's keys there, and this one reports a gap.

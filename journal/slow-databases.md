@@ -20,3 +20,36 @@ The spool is only a cache, with a checksum for each page, and is lost with the p
 Pages are joined only where a node compared the hash between them, so a joined page proves as much as a node's own.
 
 A view that is slower than the writes for longer than the spool lasts is still rebuilt.
+
+## Starved fault runs
+
+Each is `faults run --large --ranges --voters 3 --listeners 4 --seconds 40 --only left-behind` on four cores, with a niceness of 7 for the mirror's `view-` threads. The rest of the machine was busy, and from seed 118 on those cores were shared too.
+Each run had one recovery, whose limit is 90 s.
+
+| Code | Seed: seconds to recover |
+|---|---|
+| Before | 104: **stuck at 90.8**, after `objects` had lost the log 49 s into its build |
+| With the tail, the spool and the rests | 101: 69.9, 102: 66.6, 103: 54.6, 104: 61.9, 105: 50.2 |
+| Also with the clock's thread | 111: 39.5, 112: 37.3, 113: 41.9, 114: 41.3, 115: 35.5, 116: 34.6, 117: 53.0, 118: 69.7, 119: 44.0, 120: 45.9 |
+
+All fifteen passed, and each built `objects` once after its fault. The last two rows ran at different times, so they do not compare the two versions.
+
+**The wait before a build is no shorter.** In the last ten runs the build began 15 to 32 s after the last fault ended, and took 12 to 44 s. Until the restarted mirror had connected, up to 20 s passed, in which a listener that started beside it was as slow.
+Then came 10 to 15 s, and once 24. Of those, 8 s are the client's wait for a node that is out of service and may have the entries.
+Beginning a build during that wait would gain those 8 s, but would have to abandon it whenever the node returns. That was not built.
+
+## At 20,000 writes a second
+
+One run of 80 s each, with one voter, the mirror, the database and the load on four cores of a busy machine. The writes are batches of 1,000 puts, spread evenly over 500,000 keys. The table has the worst of four samples, in seconds behind the log.
+
+| Database | The three totals | Meter | Newest exact period, of 5 s | `objects` |
+|---|---|---|---|---|
+| PostgreSQL, local | 0 | 0 | 3 | 1 |
+| PostgreSQL, 50 ms away | 2 | 3 | 6 | **36, and growing** |
+| PostgreSQL, syncs of 500 ms | 4 | 3 | 3 | **54, and growing** |
+| SQLite, syncs of 500 ms | 11 | 14 | 15 | 6, and growing slowly |
+
+So bills and totals keep up, and the optional inventory does not. On PostgreSQL it took about 11,000 and 6,500 writes a second, and at 50 ms it kept up with 7,600.
+Larger batches help it little: it reads the rows that it replaces, with a round trip for each 2,000, and works on one connection. Where the time goes with slow syncs was not traced.
+
+The first runs fell short of the rate, since batches that named a key twice were refused.

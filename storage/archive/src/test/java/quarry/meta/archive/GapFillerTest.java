@@ -13,6 +13,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.protocol.wire.ChangeEntry;
 
 class GapFillerTest extends ArchiveFixture {
@@ -198,6 +199,21 @@ class GapFillerTest extends ArchiveFixture {
       assertThat(archive.firstMoment().index()).isEqualTo(begun);
       assertThat(archive.gaps()).isEmpty();
       assertExact(churn(archiver, 3));
+    }
+  }
+
+  /** Nothing tells that log from a clone's. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/archiver-proves-kept-logs.md",
+      withExceptions = AssertionError.class)
+  void soAreThoseOfAKeptLogThatEndsInAGap() throws IOException {
+    cluster.churn(40);
+    cluster.marksKept = true;
+    cluster.keptThrough = 20;
+    cluster.trimmedThrough = 30;
+    try (Archiver archiver = archiver()) {
+      assertThat(churn(archiver, 0).holdsChangesAfter(0)).isTrue();
     }
   }
 
