@@ -62,8 +62,9 @@ record CallOptions(
         timeoutNanos, maxStalenessMs, node, false, requireComplete, objectModel, isImport);
   }
 
-  CallOptions requiringCompleteBuckets() {
-    return new CallOptions(timeoutNanos, maxStalenessMs, node, retry, true, objectModel, isImport);
+  CallOptions requiringCompleteBuckets(boolean required) {
+    return new CallOptions(
+        timeoutNanos, maxStalenessMs, node, retry, required, objectModel, isImport);
   }
 
   CallOptions withObjectModel() {

@@ -99,8 +99,8 @@ record Scope(
     return with(options.withoutRetries());
   }
 
-  Scope requiringCompleteBuckets() {
-    return with(options.requiringCompleteBuckets());
+  Scope requiringCompleteBuckets(boolean required) {
+    return with(options.requiringCompleteBuckets(required));
   }
 
   Scope withObjectModel() {
@@ -167,11 +167,7 @@ record Scope(
    */
   <T> CompletableFuture<T> read(Request.Builder request, Decoder<T> decoder, boolean decodeErrors) {
     if (options.requireComplete()) {
-      request.setRequireComplete(
-          request.hasStat()
-              || request.hasStatMany()
-              || request.hasListObjects()
-              || request.hasSummarize());
+      request.setRequireComplete(readsContents(request));
     }
     long seen = request.hasMaxStalenessMs() ? request.getMinIndex() : index.get();
     return start(request.build(), seen, decoder, decodeErrors, () -> false);
@@ -179,6 +175,15 @@ record Scope(
 
   <T> CompletableFuture<T> read(Request.Builder request, Decoder<T> decoder) {
     return read(request, decoder, false);
+  }
+
+  /** Whether the answer could be wrong for a bucket of which the cluster holds only a part. */
+  private static boolean readsContents(Request.Builder request) {
+    return switch (request.getOperationCase()) {
+      case STAT, STAT_MANY, STAT_VERSION, SUMMARIZE -> true;
+      case LIST_OBJECTS, LIST_VERSIONS, LIST_UPLOADS, LIST_PARTS -> true;
+      default -> false;
+    };
   }
 
   /** Sends the request; any error code fails the result. */

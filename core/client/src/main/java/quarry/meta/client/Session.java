@@ -76,12 +76,12 @@ public sealed class Session permits QuarryClient {
   }
 
   /**
-   * A view whose stats, listings and summaries fail with PRECONDITION_FAILED unless the bucket is
-   * {@linkplain BucketUpdate#complete marked complete} at the index that they read. Needs format
-   * level 3.
+   * A view whose reads of objects, versions, uploads and parts fail with PRECONDITION_FAILED unless
+   * the bucket is {@linkplain BucketUpdate#complete marked complete} at the index that they read.
+   * Its snapshots' scans, which span buckets, fail with INVALID_ARGUMENT. Needs format level 3.
    */
   public Session requiringCompleteBuckets() {
-    return new Session(scope.requiringCompleteBuckets());
+    return new Session(scope.requiringCompleteBuckets(true));
   }
 
   /**

@@ -48,8 +48,11 @@ public final class Snapshot implements AutoCloseable {
   private final Pin pin;
   private final PinLease lease;
 
-  private Snapshot(Scope opener, Cursor cursor, String node, Pin pin, Duration lease) {
-    this.lease = new PinLease(lease);
+  private Snapshot(Scope opener, Cursor cursor, String node, Pin pin) {
+    // A token of release 0.6.0 or earlier does not say what its lease is.
+    this.lease =
+        new PinLease(
+            pin.getLeaseMs() > 0 ? Duration.ofMillis(pin.getLeaseMs()) : Limits.MAX_PIN_LEASE);
     this.scope = opener.pinnedAt(cursor, node, this.lease);
     this.pin = pin;
   }
@@ -90,9 +93,13 @@ public final class Snapshot implements AutoCloseable {
                     .setLeaseMs(leaseMs)
                     .setObjectModel(scope.options().objectModel())),
         (reply, from) -> {
-          Pin pin = Pin.parseFrom(reply.getBody());
+          Pin pin =
+              Pin.newBuilder()
+                  .mergeFrom(reply.getBody())
+                  .setLeaseMs((int) Limits.pinLease(lease).toMillis())
+                  .build();
           Cursor cursor = scope.cursorAt(pin.getCursor().toBuilder().setIndex(reply.getIndex()));
-          return new Snapshot(scope, cursor, from, pin, lease);
+          return new Snapshot(scope, cursor, from, pin);
         });
   }
 
@@ -104,9 +111,7 @@ public final class Snapshot implements AutoCloseable {
     }
     try {
       Pin pin = Pin.parseFrom(Base64.getDecoder().decode(parts[2]));
-      // A token does not say what its lease is.
-      Snapshot resumed =
-          new Snapshot(scope, Cursor.parse(parts[3]), parts[1], pin, Limits.MAX_PIN_LEASE);
+      Snapshot resumed = new Snapshot(scope, Cursor.parse(parts[3]), parts[1], pin);
       resumed.lease.onShared();
       return resumed;
     } catch (InvalidProtocolBufferException e) {
@@ -268,7 +273,8 @@ public final class Snapshot implements AutoCloseable {
         .setTo(range.to())
         .setKnowsOtherRows(otherRowsLevel() > 0);
     return scope.call(
-        scope.request().setScan(scan), (reply, from) -> ScanPage.parseFrom(reply.getBody()));
+        scope.request().setScan(scan).setRequireComplete(scope.options().requireComplete()),
+        (reply, from) -> ScanPage.parseFrom(reply.getBody()));
   }
 
   /** Releases the pin. Never fails. */

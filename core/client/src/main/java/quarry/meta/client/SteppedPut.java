@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -19,8 +20,6 @@ import quarry.meta.protocol.wire.UploadPage;
 final class SteppedPut {
   private static final int PARTS_IN_FLIGHT = 100;
 
-  private static final String MARK = "application/x-quarry-meta-import; parts=";
-
   private final Scope scope;
   private final Uploads uploads;
   private final String bucket;
@@ -32,12 +31,12 @@ final class SteppedPut {
 
   SteppedPut(Scope scope, String bucket, Put put) {
     this.scope = scope;
-    this.uploads = new Uploads(scope, 0);
+    this.uploads = uploadsOf(scope);
     this.bucket = bucket;
     this.put = put;
     this.parts = put.getRecord().getPartListList();
     this.mark =
-        MARK
+        Writes.IMPORT_UPLOAD_TYPE
             + UUID.nameUUIDFromBytes(
                 PartPage.newBuilder().addAllParts(parts).build().toByteArray());
   }
@@ -87,9 +86,9 @@ final class SteppedPut {
   /** Ends every upload that such a call has left open in a bucket. */
   static void discardAll(Scope scope, String bucket) {
     try {
-      for (UploadPage page : new Uploads(scope, 0).list(bucket, "")) {
+      for (UploadPage page : uploadsOf(scope).list(bucket, "")) {
         page.getUploadsList().stream()
-            .filter(open -> open.getContentType().startsWith(MARK))
+            .filter(open -> open.getContentType().startsWith(Writes.IMPORT_UPLOAD_TYPE))
             .map(open -> new Upload(bucket, open.getKey().toStringUtf8(), open.getUploadId()))
             .forEach(upload -> discard(scope, upload));
       }
@@ -101,12 +100,13 @@ final class SteppedPut {
   }
 
   /**
-   * Ends an upload without announcing its blobs, which the row's store still needs. An abort would
-   * announce them, so an import's writes first replace the parts by empty ones. Those with bytes go
-   * first, since no put of another import can take an upload that has lost bytes.
+   * Ends an upload without announcing its blobs, which the row's store still needs. The leader sees
+   * to that, but one of release 0.6.0 or earlier does not, so an import's writes first replace the
+   * parts by empty ones. Those with bytes go first, since no put of another import can take an
+   * upload that has lost bytes.
    */
   static void discard(Scope scope, Upload upload) {
-    Uploads uploads = new Uploads(scope, 0);
+    Uploads uploads = uploadsOf(scope);
     try {
       List<Part> stored = uploads.parts(upload).getPartsList();
       store(scope.forImport(), upload, emptied(stored, part -> part.getSize() > 0));
@@ -132,8 +132,30 @@ final class SteppedPut {
           all.subList(from, Math.min(all.size(), from + PARTS_IN_FLIGHT)).stream()
               .map(part -> new AsyncSession(scope).write(Uploads.partWrite(upload, part)))
               .toList();
-      sent.forEach(each -> scope.await(() -> each));
+      awaitAll(scope, sent);
     }
+  }
+
+  /** Throws a refusal only once no part can arrive any more, or a discard would miss that part. */
+  private static void awaitAll(Scope scope, List<CompletableFuture<Receipt>> sent) {
+    QuarryException refusal = null;
+    for (CompletableFuture<Receipt> each : sent) {
+      try {
+        scope.await(() -> each);
+      } catch (OutcomeUnknownException e) {
+        throw e;
+      } catch (QuarryException e) {
+        refusal = refusal == null ? e : refusal;
+      }
+    }
+    if (refusal != null) {
+      throw refusal;
+    }
+  }
+
+  /** These reads serve a write, which needs no complete bucket. */
+  private static Uploads uploadsOf(Scope scope) {
+    return new Uploads(scope.requiringCompleteBuckets(false), 0);
   }
 
   private String key() {

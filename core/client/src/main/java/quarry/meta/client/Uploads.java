@@ -69,9 +69,9 @@ public final class Uploads {
 
   /**
    * For imports: makes a put that lists more parts than one write holds. They go into an upload,
-   * which the put then ends, under its own conditions. A refusal aborts the upload. Any other
-   * failure may leave it open, and the next call with these parts goes on with it. Needs a leader
-   * of release 0.5.0.
+   * which the put then ends, under its own conditions. A refusal aborts the upload, which frees no
+   * blob. Any other failure may leave it open, and the next call with these parts goes on with it.
+   * Needs a leader of release 0.5.0.
    */
   public Receipt putInSteps(String bucket, PutOp put) {
     return new SteppedPut(scope, bucket, put.wire).run();

@@ -86,6 +86,17 @@ class SnapshotTest {
   }
 
   @Test
+  void soIsOneThatWasResumedFromItsToken() {
+    String token = client.snapshot(1, Duration.ofMillis(100)).token();
+    Snapshot resumed = client.withTimeout(Duration.ofMillis(500)).resumeSnapshot(token);
+    node.close();
+
+    assertThatThrownBy(() -> resumed.listBuckets(""))
+        .isInstanceOfSatisfying(
+            QuarryException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.PIN_LOST));
+  }
+
+  @Test
   void anAnswerRenewsTheLease() {
     long second = Duration.ofSeconds(1).toNanos();
     PinLease lease = new PinLease(Duration.ofSeconds(5));

@@ -20,11 +20,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.protocol.FormatLevel;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.BeginMigration;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.FinishMigration;
 import quarry.meta.protocol.wire.UpdateBucket;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteResult;
 import quarry.meta.protocol.wire.WriteSource;
 
 /** A blob that is announced later than its last delete is announced once, and never too early. */
@@ -127,6 +129,58 @@ class DeferredFreesTest {
     drain();
 
     assertThat(freed()).hasSize(301).doesNotHaveDuplicates();
+  }
+
+  /** One upload's parts take several steps to remove, and the leader changes among them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAbortOfAnImportsUploadFreesNoBlobAndKeepsNoCount(boolean isMigrating) {
+    if (isMigrating) {
+      begin();
+    }
+    Write.Builder abortOfImports = upload("large", Writes.IMPORT_UPLOAD_TYPE + "hash", 300);
+    Write.Builder abortOfClients = upload("small", "video/mp4", 1);
+
+    Future<?> aborted = node.submit(request(abortOfImports));
+    while (!aborted.isDone()) {
+      node.finishReads();
+      node.commitOne();
+    }
+    node.finishReads();
+    node.commitOne();
+    node.crashAndLead(0);
+    ok(abortOfClients);
+    drain();
+    ok(Requests.write().setFinishMigration(FinishMigration.getDefaultInstance()));
+    drain();
+    assertThat(freed()).containsExactly("small1");
+
+    ok(put("again", "large300", false), WriteSource.FROM_IMPORT);
+    ok(delete("again"));
+    drain();
+    assertThat(freed()).containsExactly("small1", "large300");
+    assertThat(node.audit()).isEqualTo(Audit.Verdict.MATCHES);
+  }
+
+  /** Returns the write that aborts it. */
+  private Write.Builder upload(String key, String contentType, int parts) {
+    Write.Builder begin = Requests.write();
+    begin.getBeginUploadBuilder().getRecordBuilder().setKey(utf8(key)).setContentType(contentType);
+    long id = Requests.body(node.write(begin), WriteResult.parser()).getVersion();
+    for (int number = 1; number <= parts; number++) {
+      Write.Builder part = Requests.write();
+      part.getPutPartBuilder()
+          .setKey(utf8(key))
+          .setUploadId(id)
+          .getPartBuilder()
+          .setNumber(number)
+          .setSize(5)
+          .setLocation(utf8(key + number));
+      ok(part, WriteSource.FROM_IMPORT);
+    }
+    Write.Builder abort = Requests.write();
+    abort.getAbortUploadBuilder().setKey(utf8(key)).setUploadId(id);
+    return abort;
   }
 
   @Test

@@ -20,6 +20,9 @@ import quarry.meta.protocol.wire.WriteSource;
 
 /** Looks at a write as a list of operations on objects, whether or not it is a batch. */
 public final class Writes {
+  /** How the content type of an upload begins that holds the parts of an import's put. */
+  public static final String IMPORT_UPLOAD_TYPE = "application/x-quarry-meta-import; parts=";
+
   /** The time of placing that an import stores if it knows none. */
   private static final long PLACED_BY_IMPORT = 1;
 

@@ -42,6 +42,20 @@ public final class PartRows {
    * @param kept the numbers to spare
    */
   public record Removal(int from, BitSet kept) {
+    /** No part has this number, so earlier releases carry it along and spare nothing for it. */
+    private static final int BORROWED = Limits.PARTS + 1;
+
+    /** For parts whose blobs still belong to another store, and so are never announced. */
+    public static byte[] ofBorrowed() {
+      BitSet flag = new BitSet();
+      flag.set(BORROWED);
+      return new Removal(1, flag).encode();
+    }
+
+    public boolean isOfBorrowed() {
+      return kept.get(BORROWED);
+    }
+
     public static byte[] ofAll() {
       return new Removal(1, new BitSet()).encode();
     }

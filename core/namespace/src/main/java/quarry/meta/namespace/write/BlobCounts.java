@@ -217,10 +217,7 @@ final class BlobCounts {
         (count == null || tally.wasFreed) ? isByTenant || isByImport : BlobRows.needsProof(count);
     if (holders > 0) {
       txn.put(row, BlobRows.encodeCount(holders, needsProof));
-    } else if (holders == 0
-        && isByImport
-        && changes.get(tally.lastDrop).key().kind() == RowKind.PART) {
-      // An import empties its own parts to give up an object, whose blobs the old store still has.
+    } else if (holders == 0 && isGivenBack(tally)) {
       txn.delete(row);
     } else if (holders == 0 && deferral.defer(droppedFrom(tally), txn)) {
       txn.put(row, BlobRows.encodeCount(1, needsProof || isByTenant));
@@ -238,6 +235,16 @@ final class BlobCounts {
       }
       announce(location, announcer(tally.lastDrop), verdict);
     }
+  }
+
+  /** Whether the last holder was a part of an import's put, whose blob the old store still has. */
+  private boolean isGivenBack(Tally tally) {
+    if (changes.get(tally.lastDrop).key().kind() != RowKind.PART) {
+      return false;
+    }
+    Effect shown = changes.get(announcer(tally.lastDrop));
+    byte[] removal = shown.key().kind() == RowKind.PART_REMOVAL ? shown.before() : null;
+    return isByImport || (removal != null && PartRows.Removal.decode(removal).isOfBorrowed());
   }
 
   private void announce(ByteString location, int change, Verdict verdict) {

@@ -7,10 +7,15 @@ import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.UploadRows;
 import quarry.meta.namespace.write.ReadSet;
 import quarry.meta.namespace.write.Transaction;
+import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.AbortUpload;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.ObjectRecord;
 
-/** Ends an upload, and leaves its parts for the leader to remove. */
+/**
+ * Ends an upload, and leaves its parts for the leader to remove. The invariant: whoever aborts an
+ * import's upload, and whenever its parts arrived, none of their blobs is announced.
+ */
 final class AbortUploadChange implements ObjectChange {
   private final RowKey upload;
   private final RowKey removal;
@@ -33,8 +38,10 @@ final class AbortUploadChange implements ObjectChange {
       return ErrorCode.NO_SUCH_UPLOAD;
     }
     txn.delete(upload);
-    if (Records.decode(stored).getPartCount() > 0) {
-      txn.put(removal, PartRows.Removal.ofAll());
+    ObjectRecord open = Records.decode(stored);
+    if (open.getPartCount() > 0) {
+      boolean isImports = open.getContentType().startsWith(Writes.IMPORT_UPLOAD_TYPE);
+      txn.put(removal, isImports ? PartRows.Removal.ofBorrowed() : PartRows.Removal.ofAll());
     }
     return ErrorCode.OK;
   }
