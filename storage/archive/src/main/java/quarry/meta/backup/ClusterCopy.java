@@ -31,7 +31,7 @@ import quarry.meta.protocol.wire.ErrorCode;
 /**
  * Copies a running cluster into the folder FILE.scan, from which a backup, an export or a base is
  * then written. First {@link #scan}, which takes long and needs no pin, and then {@link #seal},
- * which needs one for a moment. A later process goes on from the last checkpoint.
+ * which needs one while it copies the other rows. A later process goes on from the last checkpoint.
  *
  * <p>Calls block. After an {@link IOException} it can only be closed or discarded. For one thread.
  */
@@ -152,10 +152,12 @@ public final class ClusterCopy implements Closeable {
       sealed = null;
       save();
     }
-    SpoolSeal rest = SpooledNamespace.copyRest(pinned, folder);
+    // The log first: old versions and parts may take longer to copy than it is kept.
     while (log.index() < pinned.index()) {
       step(() -> copier.advanceTo(pinned.index()));
     }
+    save();
+    SpoolSeal rest = SpooledNamespace.copyRest(pinned, folder);
     SpooledNamespace whole = new SpooledNamespace(folder, objects, rest);
     sealed = whole;
     save();

@@ -87,6 +87,25 @@ class ClusterCopyTest extends ArchiveFixture {
   }
 
   @Test
+  void copyingTheOtherRowsMayOutlastTheLog() throws IOException {
+    try (ClusterCopy copy = open()) {
+      copy.scan(_ -> {});
+      write();
+      BackupSource slow =
+          before(
+              "scanOtherRows",
+              pin(),
+              () -> {
+                write();
+                cluster.trimmedThrough = cluster.index();
+              });
+      long pinned = cluster.index();
+
+      assertThat(copy.seal(slow).index()).isEqualTo(pinned);
+    }
+  }
+
+  @Test
   void aScanThatIsAheadOfItsPinIsOfAnotherLog() throws IOException {
     scan();
     cluster = new ModelCluster();
@@ -208,12 +227,18 @@ class ClusterCopyTest extends ArchiveFixture {
   }
 
   private static BackupSource lostAtAScan(BackupSource pinned) {
+    return before("scan", pinned, () -> refuseIf(true, ErrorCode.PIN_LOST));
+  }
+
+  private static BackupSource before(String call, BackupSource pinned, Runnable action) {
     return (BackupSource)
         Proxy.newProxyInstance(
             BackupSource.class.getClassLoader(),
             new Class<?>[] {BackupSource.class},
             (_, method, arguments) -> {
-              refuseIf(method.getName().equals("scan"), ErrorCode.PIN_LOST);
+              if (method.getName().equals(call)) {
+                action.run();
+              }
               return method.invoke(pinned, arguments);
             });
   }
