@@ -22,6 +22,10 @@ public final class Replies {
   public static final Reply NO_ROOM_FOR_PIN =
       overloaded("this node already holds as many pins as it allows this caller");
 
+  /** Likewise. The node is sound, and serves other reads. */
+  public static final Reply INDEX_AHEAD =
+      unavailable("minIndex is beyond the end of this cluster's log");
+
   private Replies() {}
 
   public static Reply ok(long index) {

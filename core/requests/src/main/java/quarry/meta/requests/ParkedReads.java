@@ -21,8 +21,6 @@ final class ParkedReads {
   /** The core thread says when the gate moves, but it may be stuck, and a refusal needs no move. */
   static final long LOOK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private static final Reply INDEX_AHEAD =
-      Replies.unavailable("minIndex is beyond the end of this cluster's log");
   private static final Reply OVERLOADED =
       Replies.overloaded("too many reads are waiting at this node");
 
@@ -150,7 +148,7 @@ final class ParkedReads {
     }
     // The node may have begun to serve since the verdict, and only a check shows it to be current.
     boolean isChecked = read.ticket() <= gate.confirmedTicket();
-    return isChecked && HistoryGuard.differ(read, gate) ? HistoryGuard.OTHER : INDEX_AHEAD;
+    return isChecked && HistoryGuard.differ(read, gate) ? HistoryGuard.OTHER : Replies.INDEX_AHEAD;
   }
 
   void refuse(Call read, Reply refusal) {

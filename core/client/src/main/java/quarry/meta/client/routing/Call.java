@@ -74,6 +74,9 @@ public abstract class Call {
   /** Set once a leader has refused this write. */
   @Nullable RefusedWrite refused;
 
+  /** Set once a sound node has refused this read, which then pauses by itself. */
+  @Nullable Backoff pause;
+
   boolean done;
   @Nullable String lastProblem;
 
@@ -161,9 +164,9 @@ public abstract class Call {
     return !isRead() && (inDoubt || liveAttempts > 0);
   }
 
-  /** Whether it is an operator's request that waits for its turn, and has only just asked. */
+  /** Whether it has only just been refused, or told to wait for its turn. */
   final boolean isPausing(long now) {
-    return pass != null && pass.isPausing(now);
+    return (pass != null && pass.isPausing(now)) || (pause != null && pause.isPausing(now));
   }
 
   /** Whether a node that takes long over this call is in trouble. */

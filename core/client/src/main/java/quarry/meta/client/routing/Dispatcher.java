@@ -345,7 +345,11 @@ public final class Dispatcher {
     } else if (!call.isRead()) {
       remote.pauseWrites(now);
     }
-    remote.onRefused(reasonIn(reply), now);
+    if (call.isRead() && reply.getMessage().equals(Replies.INDEX_AHEAD.getMessage())) {
+      router.setAside(call);
+    } else {
+      remote.onRefused(reasonIn(reply), now);
+    }
     retry(call, describe(remote, reply));
   }
 

@@ -137,6 +137,13 @@ final class Router {
     }
   }
 
+  /** Lets a read that was refused for its own sake wait where it holds up no other. */
+  void setAside(Call read) {
+    Backoff pause = read.pause == null ? Backoff.afterRefusals(random) : read.pause;
+    pause.fail(now);
+    read.pause = pause;
+  }
+
   /** Keeps a call until its deadline, without sending it again. */
   void hold(Call call) {
     held.add(call);
@@ -304,7 +311,7 @@ final class Router {
 
   /** Why a waiting call has not been answered. */
   String problem(Call call) {
-    if (call.node != null) {
+    if (call.node != null && call.pause == null) {
       return remotes.get(call.node, now).problem();
     } else if (call.search != null && call.tooSmall.isEmpty()) {
       return call.search.problem(now);
@@ -319,7 +326,8 @@ final class Router {
 
   private ArrayDeque<Call> queueFor(Call call) {
     if (call.isRead()) {
-      return call.node == null && call.tooSmall.isEmpty() && call.search == null ? reads : others;
+      boolean suitsAnyNode = call.node == null && call.tooSmall.isEmpty() && call.search == null;
+      return suitsAnyNode && call.pause == null ? reads : others;
     }
     if (call.refused != null && call.refused.standsAside()) {
       return aside;
