@@ -25,4 +25,7 @@ HAProxy waits for a body only until its buffer is full. It keeps the request's p
 
 ## What remains
 
-These come from reading. A tenant with a valid key can pause 32 long calls, and delay others' long calls until listeners cut them. A caller that does not read its refusal, as with an HTTP/2 window of 0, keeps the place of the key that it named until the proxy's timeout.
+A caller that does not read its refusal, as with an HTTP/2 window of 0, keeps a place of the key that it named until the proxy's timeout of 60 s (`anUnreadRefusalHoldsNoPlaceOfTheKeyThatItNamed`, expected to fail).
+HAProxy cannot give a place back before its stream ends. Refusals without bodies would pass a closed window, but not a caller that stops reading its socket.
+
+By reading, a tenant with a valid key can also pause 32 long calls, and delay others' long calls until listeners cut them.

@@ -16,6 +16,7 @@ from proxy_listings import SHARE, TENANT, after, short_page, sides_of_two_pages
 
 DATA, HEADERS, RESET, SETTINGS, GO_AWAY = 0, 1, 3, 4, 7
 END_STREAM, END_HEADERS = 1, 4
+NO_WINDOW = struct.pack(">HI", 4, 0)
 CALL = f"/{BUCKET}?quarry-meta=stat-many"
 LONG_CALL = {"bucket": BUCKET, "keys": [f"{number:01000}" for number in range(100)]}
 
@@ -42,17 +43,19 @@ def fields(named):
                     for name, value in named.items())
 
 
-def end_short(method, path, body, **more):
-    """Over HTTP/2, states 22 bytes and ends with a trailer, or with the head if there is no body."""
+def send_over_http2(method, path, body, settings=b"", **more):
+    """States 22 bytes, and ends with a trailer or the head. Returns once the reply's head has come."""
     head = {":method": method, ":scheme": "https", ":authority": f"{DOMAIN}:{PORT}", ":path": path,
             "content-length": "22"} | more
     sent = frame(HEADERS, END_HEADERS | (0 if body else END_STREAM), fields(head))
     if body:
         sent += frame(DATA, 0, body) + frame(HEADERS, END_HEADERS | END_STREAM, fields({"done": "1"}))
-    with connect("h2") as link, link.makefile("rb") as replies:
-        link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, b"", 0) + sent)
+    link = connect("h2")
+    with link.makefile("rb") as replies:
+        link.sendall(b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n" + frame(SETTINGS, 0, settings, 0) + sent)
         while (start := replies.read(9)) and start[3] not in (HEADERS, RESET, GO_AWAY):
             replies.read(int.from_bytes(start[:3], "big"))
+    return link
 
 
 def naming(key):
@@ -62,7 +65,7 @@ def naming(key):
 def calls_after_short_bodies():
     seen = set()
     for _ in range(10):
-        end_short("POST", CALL, b"x" * 12, authorization=naming("NOBODY"))
+        send_over_http2("POST", CALL, b"x" * 12, authorization=naming("NOBODY")).close()
         seen |= {outcome(call("stat", {"bucket": BUCKET, "key": "top"})) for _ in range(8)}
         seen |= {outcome(call("stat-many", LONG_CALL)) for _ in range(2)}
     print(*sorted(seen))
@@ -101,8 +104,8 @@ def at_a_store_that_drains(path):
         pass
     statuses = set()
     for _ in range(10):
-        end_short("PUT", "/b/short", b"x" * 12)
-        end_short("PUT", "/b/empty", b"")
+        send_over_http2("PUT", "/b/short", b"x" * 12).close()
+        send_over_http2("PUT", "/b/empty", b"").close()
         statuses |= {get() for _ in range(4)}
     print(*statuses, *sorted(seen - {"PUT /b/short HTTP/1.1"}))
 
@@ -128,6 +131,14 @@ def beside_paused_bodies():
     print("calls:", outcome(call("stat", {"bucket": BUCKET, "key": "top"})),
           outcome(call("stat-many", LONG_CALL)))
     print("a stranger's:", outcome(call("stat-many", LONG_CALL | {"keys": ["a" * 1000] * 32}, key="NOBODY")))
+
+
+def beside_unread_refusals():
+    links = [send_over_http2("POST", CALL, b"x" * 22, NO_WINDOW, authorization=naming(KEY))
+             for _ in range(SHARE)]
+    print(*sides_of_two_pages(TENANT))
+    for link in links:
+        link.close()
 
 
 def unusual_reads():

@@ -1,6 +1,7 @@
 package quarry.meta.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Whatever one caller sends through the proxy, it gets an answer, and other jobs get theirs. */
 @Tag("slow")
@@ -66,6 +68,13 @@ class ProxyBystandersTest {
             calls: answered answered
             a stranger's: InvalidAccessKeyId
             """);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/paused-bodies-hold-tenants-places.md")
+  void anUnreadRefusalHoldsNoPlaceOfTheKeyThatItNamed() throws IOException {
+    assertThat(python("beside_unread_refusals")).isEqualTo("listener listener\n");
+    abort("The unread refusals may have timed out first");
   }
 
   @Test
