@@ -72,7 +72,7 @@ These held for 0.6.0.
 On a disk smaller than 8 GiB, these sizes shrink in proportion. The node spares a checkpoint or pin unless dropping it may free at least 64 MiB and at least half of the shortfall.
 A cluster that is full of live keys can therefore still be copied and backed up.
 
-On a listener, a pin keeps the files that merges have replaced. When those files exceed 1.25 times the store plus 1 GiB, the listener ends its oldest pins.
+On a listener, a pin keeps the files that merges have replaced. When those files exceed 1.25 times the store, at its largest among now and the pins' starts, plus 1 GiB, the listener ends its oldest pins.
 It ends all pins if a merge would leave less than 1 GiB free, and also less than the pins hold.
 
 ### Deploying: disk space

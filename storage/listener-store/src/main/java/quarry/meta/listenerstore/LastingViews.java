@@ -89,7 +89,7 @@ final class LastingViews {
   synchronized void limit(long liveBytes, long deadBytes, long freeBytes) {
     views.removeIf(LastingView::isClosed);
     boolean isFull = deadBytes > 0 && freeBytes < Math.min(limits.spareBytes(), deadBytes);
-    if (isFull || deadBytes > StoreLimits.MAX_DEAD_SHARE * liveBytes + limits.spareBytes()) {
+    if (isFull || (isTooMuch(deadBytes, liveBytes) && isTooMuch(deadBytes, largestPinnedBytes()))) {
       RunSet oldest = views.isEmpty() ? null : runsOf(views.getFirst());
       List<LastingView> lost =
           views.stream()
@@ -103,6 +103,21 @@ final class LastingViews {
         lost.forEach(LastingView::expire);
       }
     }
+  }
+
+  private boolean isTooMuch(long deadBytes, long storeBytes) {
+    return deadBytes > StoreLimits.MAX_DEAD_SHARE * storeBytes + limits.spareBytes();
+  }
+
+  /** The store may have shrunk since a view was opened. */
+  private long largestPinnedBytes() {
+    return views.stream()
+        .map(LastingViews::runsOf)
+        .filter(Objects::nonNull)
+        .distinct()
+        .mapToLong(RunSet::bytes)
+        .max()
+        .orElse(0);
   }
 
   /** Returns null if the view holds no buffer, or will soon be closed. */

@@ -66,6 +66,26 @@ class LastingViewTest {
   }
 
   @Test
+  void aLonePinOutlivesTheDeletionOfMostOfTheStore() {
+    RunStore store = open(0);
+    StoreView pin = requireNonNull(store.lastingView());
+
+    for (int round = 0; round < 20; round++) {
+      store.write(
+          IntStream.range(100 * round, 100 * round + 95)
+              .mapToObj(i -> new Row(("key" + i).getBytes(UTF_8), null, Row.Prior.PRESENT))
+              .toList());
+      store.flush();
+      store.setShortOfSpace(true);
+      while (store.maintain()) {}
+    }
+
+    assertThat(store.usage().deadBytes()).isGreaterThan(2 * store.usage().liveBytes());
+    assertThat(pin.isExpired()).isFalse();
+    assertThat(Changes.text(pin)).hasSize(2000);
+  }
+
+  @Test
   void theOldestPinExpiresWhenPinsKeepTooMuch() {
     RunStore store = open(0);
     StoreView oldest = requireNonNull(store.lastingView());

@@ -21,7 +21,7 @@ public record StoreLimits(
 
   /**
    * Pins may keep replaced runs of this many times the store's size, and {@link #spareBytes} more.
-   * One pin never needs more than the store's size when it was opened.
+   * That is its size now or when one of them was opened, whichever is larger, so a lone pin lasts.
    */
   public static final double MAX_DEAD_SHARE = 1.25;
 
