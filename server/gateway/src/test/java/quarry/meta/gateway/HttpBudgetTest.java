@@ -3,11 +3,14 @@ package quarry.meta.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
@@ -28,6 +31,7 @@ import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.StatResult;
+import quarry.meta.protocol.wire.StatResults;
 import quarry.meta.protocol.wire.WriteResult;
 
 /** What callers of a small node's HTTP port can make it hold. Time and bytes move when told to. */
@@ -172,11 +176,37 @@ class HttpBudgetTest {
   }
 
   @Test
-  void aResponseThatCouldNeverFitSaysSo() {
-    ByteString escaped = ByteString.copyFromUtf8("\1".repeat(1024));
-    Change change = Change.newBuilder().setBucket("logs").setKey(escaped).build();
+  void anEntryWhoseEscapesOutgrowTheBudgetIsSentInPieces() throws IOException {
+    String key = "\1".repeat(1024);
+    Change change =
+        Change.newBuilder().setBucket("logs").setKey(ByteString.copyFromUtf8(key)).build();
 
-    assertThat(changes(Collections.nCopies(5000, change)))
+    String[] response = changes(Collections.nCopies(6000, change)).split("\r\n\r\n", 2);
+
+    assertThat(response[0])
+        .startsWith("HTTP/1.1 200")
+        .contains("content-length: " + response[1].length());
+    assertThat(response[1].length()).isGreaterThan((int) budget.limits().replyBytes());
+    JsonNode page = new ObjectMapper().readTree(response[1]);
+    assertThat(page.at("/entries/0/changes").findValuesAsText("key"))
+        .hasSize(6000)
+        .containsOnly(key);
+    assertThat(page.has("cursor")).isTrue();
+    assertThat(budget.usedBytes()).isZero();
+  }
+
+  @Test
+  void aResponseThatCouldNeverFitSaysSo() {
+    StatResult.Builder found = StatResult.newBuilder();
+    found.getRecordBuilder().addUserMetadataBuilder().setName("m").setValue("\1".repeat(5000));
+    EmbeddedChannel caller = connect();
+    String keys = String.join(",", Collections.nCopies(1000, "\"k\""));
+    send(caller, post("stat-many", "{\"bucket\":\"logs\",\"keys\":[" + keys + "]}"));
+    StatResults.Builder results =
+        StatResults.newBuilder().addAllResults(Collections.nCopies(1000, found.build()));
+    unanswered.remove().accept(Replies.ok(2, results.build()));
+
+    assertThat(send(caller, ""))
         .startsWith("HTTP/1.1 503")
         .contains("too large for this node's heap");
     assertThat(budget.usedBytes()).isZero();

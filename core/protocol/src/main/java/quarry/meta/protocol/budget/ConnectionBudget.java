@@ -154,6 +154,11 @@ public final class ConnectionBudget {
     keepTicking();
   }
 
+  /** So has a further piece of it. */
+  public void onHandedOver(long bytes) {
+    handedOverBytes += bytes;
+  }
+
   /** The socket has taken or dropped it. Gives back what was paid. */
   public void finishSending(Account account, long bytes) {
     outgoing.finish();

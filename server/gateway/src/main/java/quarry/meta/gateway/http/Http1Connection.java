@@ -149,8 +149,7 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
     }
     int bodyBytes = response.body.readableBytes();
     long sentAfter = System.nanoTime();
-    ChannelFuture sending =
-        ResponseEncoder.send(channel, response, !request.method().equals(HttpMethod.HEAD));
+    ChannelFuture sending = write(response, !request.method().equals(HttpMethod.HEAD));
     // The socket nearly always takes a response at once, and then no timer need watch the caller.
     if (sending.isDone()) {
       budget.onSentAtOnce(account, bytes);
@@ -163,6 +162,19 @@ final class Http1Connection extends SimpleChannelInboundHandler<HttpObject>
             onSent(sent, keepAlive, bodyFollows, sentAfter);
           });
     }
+  }
+
+  private ChannelFuture write(Response response, boolean withBody) {
+    ChannelFuture written = ResponseEncoder.send(channel, response, withBody);
+    if (response.pieces == null || !withBody) {
+      return written;
+    }
+    return response.pieces.send(
+        channel,
+        (piece, _) -> {
+          budget.onHandedOver(piece.readableBytes());
+          return channel.writeAndFlush(piece);
+        });
   }
 
   private void onSent(Future<?> sent, boolean keepAlive, boolean bodyFollows, long sentAfter) {

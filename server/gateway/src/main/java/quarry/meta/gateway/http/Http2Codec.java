@@ -170,6 +170,11 @@ final class Http2Codec extends Http2ConnectionHandler {
     return written;
   }
 
+  ChannelFuture writeData(Http2Stream stream, ByteBuf piece, boolean isLast) {
+    flushSoon();
+    return encoder().writeData(context(), stream.id(), piece, 0, isLast, context().newPromise());
+  }
+
   /** Completes once the socket has taken, or dropped, all that is queued at it now. */
   ChannelFuture afterQueuedWrites() {
     ChannelFuture written = context().write(Unpooled.EMPTY_BUFFER);

@@ -236,7 +236,8 @@ final class Http2Streams extends Http2EventAdapter {
       hold(bytes);
       if (answered.isCancelled()) {
         release(account, bytes);
-      } else if (response.body.isReadable() && !answered.head().method().equals(HttpMethod.HEAD)) {
+      } else if ((response.body.isReadable() || response.pieces != null)
+          && !answered.head().method().equals(HttpMethod.HEAD)) {
         sendWithBody(response, account, bytes);
       } else {
         releaseAfter(codec.writeHead(state, response, true), account, bytes);
@@ -260,16 +261,18 @@ final class Http2Streams extends Http2EventAdapter {
 
     private void sendWithBody(Response response, Account account, long bytes) {
       StreamTransfer sending = budget.beginStreamTransfer(this::abort);
-      ChannelHandlerContext context = codec.context();
+      PiecedBody.Writer writer =
+          (piece, isLast) -> {
+            int length = piece.readableBytes();
+            return codec.writeData(state, piece, isLast).addListener(_ -> sending.onMoved(length));
+          };
       ChannelFuture written = codec.writeHead(state, response, false);
       for (ByteBuf body = response.body; body.isReadable(); ) {
         ByteBuf piece = body.readRetainedSlice(Math.min(body.readableBytes(), PIECE_BYTES));
-        boolean isLast = !body.isReadable();
-        written =
-            codec.encoder().writeData(context, state.id(), piece, 0, isLast, context.newPromise());
-        if (!isLast) {
-          written.addListener(_ -> sending.onMoved(PIECE_BYTES));
-        }
+        written = writer.write(piece, !body.isReadable());
+      }
+      if (response.pieces != null) {
+        written = response.pieces.send(caller.channel, writer);
       }
       written.addListener(
           outcome -> {

@@ -7,6 +7,7 @@ import io.netty.handler.codec.http.HttpHeaderValidationUtil;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.util.AsciiString;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A response whose length is stated, so that the connection can be kept. Its headers are the bytes
@@ -25,6 +26,9 @@ public final class Response {
 
   final HttpResponseStatus status;
   final ByteBuf body;
+
+  /** In place of the body, which is then empty. */
+  @Nullable PiecedBody pieces;
 
   /** Names and values, in turn. */
   AsciiString[] fields = new AsciiString[2 * USUAL_HEADERS];
@@ -51,6 +55,12 @@ public final class Response {
   /** The response takes over the buffer. */
   public static Response of(HttpResponseStatus status, CharSequence type, ByteBuf body) {
     return new Response(status, body).describe(type, body.readableBytes());
+  }
+
+  public static Response inPieces(CharSequence type, PiecedBody body) {
+    Response response = head(HttpResponseStatus.OK, type, body.length);
+    response.pieces = body;
+    return response;
   }
 
   /** The answer to a HEAD, which describes a body without having it. */
@@ -116,7 +126,8 @@ public final class Response {
     for (int i = 0; i < fieldCount; i++) {
       headBytes += FIELD_FRAMING_BYTES + fields[i].length();
     }
-    return Math.max(headBytes, MIN_HEAD_BYTES) + body.readableBytes();
+    return Math.max(headBytes, MIN_HEAD_BYTES)
+        + (pieces == null ? body.readableBytes() : pieces.heldBytes);
   }
 
   private static AsciiString checkedName(CharSequence name) {

@@ -54,7 +54,7 @@ public record JobCall(String operation, String bucket) {
                     HttpResponseStatus.OK,
                     exchange.maxResponseBytes(),
                     out -> {
-                      JsonFrontEnd.writePosition(exchange, out);
+                      JsonFrontEnd.position(exchange).write(out);
                       new JobReplyWriter(out, heads).write(request, reply);
                     }));
     if (request.hasOpenPin() || quarry.meta.protocol.Operations.of(request).pinId(request) != 0) {

@@ -102,7 +102,7 @@ public final class Json {
           }
         };
     try {
-      try (JsonGenerator out = MAPPER.getFactory().createGenerator(stream)) {
+      try (JsonGenerator out = generator(stream)) {
         out.writeStartObject();
         content.write(out);
         out.writeEndObject();
@@ -114,6 +114,10 @@ public final class Json {
     } finally {
       bytes.release();
     }
+  }
+
+  static JsonGenerator generator(OutputStream stream) throws IOException {
+    return MAPPER.getFactory().createGenerator(stream);
   }
 
   /**

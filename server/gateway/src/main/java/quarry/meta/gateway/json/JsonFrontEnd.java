@@ -1,6 +1,5 @@
 package quarry.meta.gateway.json;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -12,6 +11,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.util.AsciiString;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -105,12 +105,21 @@ public final class JsonFrontEnd implements FrontEnd {
         body -> {
           if (request.getWrite().hasBatch() && request.getWrite().getReturnPrevious()) {
             respondWithPrevious(exchange, request, body);
+          } else if (request.hasReadChanges()) {
+            respondWithChanges(exchange, body);
           } else {
             // A write has happened, so its outcome cannot give way to a refusal.
             int maxBytes = request.hasWrite() ? Integer.MAX_VALUE : exchange.maxResponseBytes();
             exchange.respond(translate(exchange, request, body, maxBytes));
           }
         });
+  }
+
+  /** A page has at least one whole entry, however long that is as JSON. */
+  private static void respondWithChanges(Exchange exchange, ByteString body) throws IOException {
+    List<Json.Content> steps = new ArrayList<>(List.of(position(exchange)));
+    JsonReplyWriter.addChanges(body, steps);
+    exchange.respond(JsonPieces.response(steps, body.size(), exchange.maxResponseBytes() / 4));
   }
 
   /** The batch has taken effect, and its caller is told so even if the records do not fit. */
@@ -132,18 +141,23 @@ public final class JsonFrontEnd implements FrontEnd {
         HttpResponseStatus.OK,
         maxBytes,
         out -> {
-          writePosition(exchange, out);
+          position(exchange).write(out);
           new JsonReplyWriter(out).write(request, body);
         });
   }
 
   /** Whatever tells an index also carries the caller's session on to it. */
-  static void writePosition(Exchange exchange, JsonGenerator out) throws IOException {
-    out.writeNumberField("index", exchange.index());
-    if (SessionField.isIn(exchange.request())) {
-      out.writeStringField(
-          SessionField.NAME, SessionField.next(exchange.request(), exchange.reply()));
-    }
+  static Json.Content position(Exchange exchange) {
+    long index = exchange.index();
+    Request request = exchange.request();
+    String session =
+        SessionField.isIn(request) ? SessionField.next(request, exchange.reply()) : null;
+    return out -> {
+      out.writeNumberField("index", index);
+      if (session != null) {
+        out.writeStringField(SessionField.NAME, session);
+      }
+    };
   }
 
   private static Request withIdempotencyKey(Request write, HttpRequest head) {
@@ -188,7 +202,7 @@ public final class JsonFrontEnd implements FrontEnd {
               out.writeStringField("error", refusal.code());
               out.writeStringField("message", refusal.getMessage());
               if (exchange.index() != 0) {
-                writePosition(exchange, out);
+                position(exchange).write(out);
               }
             });
     if (refusal.status().equals(HttpResponseStatus.UNAUTHORIZED)) {

@@ -94,7 +94,6 @@ final class JsonReplyWriter {
       }
       case OPEN_PIN -> pin(Pin.parseFrom(body));
       case SCAN -> scan(ScanPage.parseFrom(body));
-      case READ_CHANGES -> changes(SplitMessage.of(body, ChangePage.ENTRIES_FIELD_NUMBER));
       case WRITE ->
           written(request.getWrite(), SplitMessage.of(body, WriteResult.PREVIOUS_FIELD_NUMBER));
       default -> {} // The index says it all.
@@ -308,21 +307,39 @@ final class JsonReplyWriter {
     out.writeEndObject();
   }
 
-  private void changes(SplitMessage reply) throws IOException {
-    array("entries", reply.parts(), this::entry);
-    ChangePage page = ChangePage.parseFrom(reply.rest());
-    out.writeNumberField("lastIndex", page.getLastIndex());
-    cursor(page.getCursor());
+  /** Adds the steps that write a page of changes. None parses or writes more than one change. */
+  static void addChanges(ByteString body, List<Json.Content> steps) throws IOException {
+    SplitMessage reply = SplitMessage.of(body, ChangePage.ENTRIES_FIELD_NUMBER);
+    steps.add(out -> out.writeArrayFieldStart("entries"));
+    for (ByteString entry : reply.parts()) {
+      SplitMessage changes = SplitMessage.of(entry, ChangeEntry.CHANGES_FIELD_NUMBER);
+      ByteString head = changes.rest();
+      steps.add(out -> new JsonReplyWriter(out).beginEntry(ChangeEntry.parseFrom(head)));
+      for (ByteString change : changes.parts()) {
+        steps.add(out -> new JsonReplyWriter(out).change(Change.parseFrom(change)));
+      }
+      steps.add(out -> new JsonReplyWriter(out).endEntry());
+    }
+    ByteString rest = reply.rest();
+    steps.add(out -> new JsonReplyWriter(out).endChanges(ChangePage.parseFrom(rest)));
   }
 
-  private void entry(ByteString encoded) throws IOException {
-    SplitMessage changes = SplitMessage.of(encoded, ChangeEntry.CHANGES_FIELD_NUMBER);
-    ChangeEntry entry = ChangeEntry.parseFrom(changes.rest());
+  private void beginEntry(ChangeEntry entry) throws IOException {
     out.writeStartObject();
     out.writeNumberField("index", entry.getIndex());
     out.writeNumberField("timeMs", entry.getTimeMs());
-    array("changes", changes.parts(), change -> change(Change.parseFrom(change)));
+    out.writeArrayFieldStart("changes");
+  }
+
+  private void endEntry() throws IOException {
+    out.writeEndArray();
     out.writeEndObject();
+  }
+
+  private void endChanges(ChangePage page) throws IOException {
+    out.writeEndArray();
+    out.writeNumberField("lastIndex", page.getLastIndex());
+    cursor(page.getCursor());
   }
 
   private void change(Change change) throws IOException {
