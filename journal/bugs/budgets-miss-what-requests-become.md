@@ -111,4 +111,3 @@ Whether the cut is needed once the later changes are made was not tried.
 - The margin is a few megabytes. An event loop keeps up to 3.6 MB of scratch space from its last large pages, which nothing charges.
 - A reader with a filter, or of the cold log, still makes a listener read a heavy entry from the disk.
 - `TimeSearch`, and `LogStart` in the cold log, still read an entry of any size.
-- A waiting read keeps its view's write buffers, which nothing charges.

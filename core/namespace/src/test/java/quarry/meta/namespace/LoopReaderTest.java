@@ -3,7 +3,9 @@ package quarry.meta.namespace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -21,6 +23,7 @@ import quarry.meta.namespace.read.Tokens;
 import quarry.meta.namespace.store.BatchReader;
 import quarry.meta.namespace.store.Fetch;
 import quarry.meta.namespace.store.Fetcher;
+import quarry.meta.namespace.store.PageWait;
 import quarry.meta.namespace.store.PlainBatchReader;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
@@ -51,6 +54,8 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
           IntStream.range(0, 900).mapToObj(i -> "d" + i / 3 + "/" + i).toArray(String[]::new));
   private Reads reads = node.namespace.reads();
   private boolean isDeferred = true;
+  private boolean batchesLackPages;
+  private long nanos;
   private @Nullable Reply refusal;
   private @Nullable StoreException damage;
 
@@ -109,6 +114,58 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
 
     assertThat(replies).containsExactlyElementsOf(expected);
     assertThat(failures).isEmpty();
+    node.namespace.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 1000})
+  void readsThatHaveWaitedForSecondsAreRefusedOnlyWhileTheDiskIsBehind(int count) {
+    List<Reply> replies = new ArrayList<>();
+    Request list = Requests.list(Requests.listOf("", "").setMaxKeys(100));
+    IntStream.range(0, count).forEach(_ -> read(list, replies::add));
+    tasks.removeFirst().run();
+
+    nanos += Duration.ofSeconds(6).toNanos();
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
+
+    assertThat(replies).hasSize(count);
+    assertThat(Collections.frequency(replies, node.read(list))).isEqualTo(Math.min(count, 256));
+    node.namespace.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWaitingReadLeavesAViewThatTheStoreWantsBackAndAnswersFromANewOne(boolean deferred) {
+    isDeferred = deferred;
+    batchesLackPages = true;
+    Request request = deferred ? Requests.list(Requests.listOf("", "")) : Requests.stat("d0/0");
+    List<Reply> replies = new ArrayList<>();
+    read(request, replies::add);
+    tasks.removeFirst().run();
+
+    node.store.outdateViews();
+    node.write(Requests.put("d0/0", "changed"));
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
+
+    assertThat(replies).containsExactly(node.read(request));
+    node.namespace.close();
+  }
+
+  @Test
+  void aReadThatOutlastsOneViewAfterAnotherIsRefused() {
+    List<Reply> replies = new ArrayList<>();
+    read(Requests.list(Requests.listOf("", "")), replies::add);
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+      node.store.outdateViews();
+      node.write(Requests.put("d0/0", "changed"));
+    }
+
+    assertThat(replies).extracting(Reply::getError).containsExactly(ErrorCode.UNAVAILABLE);
     node.namespace.close();
   }
 
@@ -248,6 +305,11 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
   }
 
   @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
   public void waited() {}
 
   @Override
@@ -257,11 +319,40 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
 
   @Override
   public BatchReader batches() {
-    return new PlainBatchReader();
+    BatchReader plain = new PlainBatchReader();
+    return (view, batch, from, to, answers) -> {
+      int end = plain.answer(view, batch, from, to, answers);
+      for (int read = from; batchesLackPages && read < end; read++) {
+        answers.defer(
+            read,
+            new LackingRecord(
+                Arrays.copyOfRange(answers.bytes(), answers.start(read), answers.end(read))));
+      }
+      return end;
+    };
   }
 
   @Override
   public void submit() {}
+
+  /** A stat's record, which comes with its page. */
+  private final class LackingRecord implements PageWait {
+    private final byte[] value;
+
+    LackingRecord(byte[] value) {
+      this.value = value;
+    }
+
+    @Override
+    public void load(Consumer<@Nullable StoreException> done) {
+      tasks.add(() -> done.accept(null));
+    }
+
+    @Override
+    public byte[] value() {
+      return value;
+    }
+  }
 
   private final class IdleConnection implements ConnectionBudget.Host {
     @Override

@@ -492,6 +492,11 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
   }
 
   @Override
+  public long nanos() {
+    return 0;
+  }
+
+  @Override
   public void waited() {}
 
   @Override

@@ -93,7 +93,7 @@ final class FrontEnds {
     RequestCounters counters = new RequestCounters();
     forwarded = new ForwardedWrites(counters, System::nanoTime);
     StatusReporter reporter = new StatusReporter(config.clusterId(), replica, forwarded);
-    ReadWorkers workers = openParts.keep(new ReadWorkers());
+    ReadWorkers workers = openParts.keep(new ReadWorkers(new Sizing(config).readThreads()));
     ranges = new RangeOwnership(config.id(), config.zone());
     discovery = new DiscoveryReplies(replica, config.self(), ranges);
     if (host.voter != null) {

@@ -42,6 +42,9 @@ final class Sizing {
   /** So is a page of changes, which takes up to 64 MiB to build. */
   private static final long HEAP_BYTES_PER_CHANGE_PAGE = 256 << 20;
 
+  /** Each keeps up to half a megabyte of scratch space, for which no budget pays. */
+  private static final long HEAP_BYTES_PER_READ_THREAD = 8 << 20;
+
   /** A pin with a view of its own takes about a kilobyte. */
   private static final long HEAP_BYTES_PER_PIN = 12 << 10;
 
@@ -190,6 +193,11 @@ final class Sizing {
   /** The largest entry of which a page of changes is built. That takes up to six copies of it. */
   long changeEntryBytes() {
     return Math.max(1 << 20, Math.min(budget().replyBytes(), (heapBytes - APPLYING_BYTES) / 6));
+  }
+
+  /** The most that each kind of read gets. */
+  int readThreads() {
+    return Math.clamp(heapBytes / HEAP_BYTES_PER_READ_THREAD, 1, Integer.MAX_VALUE);
   }
 
   int requestLoops() {

@@ -152,6 +152,8 @@ final class Contents {
         snapshots.add(buffer.snapshot());
       }
     }
-    return new LayerView(snapshots, runs.retain(), context);
+    long flushedBefore = flushedBuffers;
+    return new LayerView(
+        snapshots, runs.retain(), context, () -> flushedBuffers > flushedBefore + 1);
   }
 }

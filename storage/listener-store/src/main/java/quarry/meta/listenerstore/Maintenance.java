@@ -25,6 +25,7 @@ import quarry.meta.listenerstore.merge.RunBoundaries;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.read.LastingView;
 import quarry.meta.listenerstore.read.LayerView;
+import quarry.meta.listenerstore.read.ReadAhead;
 import quarry.meta.listenerstore.read.WaitingPages;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.Level;
@@ -32,7 +33,6 @@ import quarry.meta.listenerstore.run.MergedEntries;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.RunSet;
-import quarry.meta.listenerstore.run.SparePages;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.protocol.Feature;
 import quarry.meta.protocol.FormatLevel;
@@ -107,7 +107,7 @@ final class Maintenance {
     this.contents = contents;
     this.files = files;
     this.lasting = lasting;
-    this.pages = new WaitingPages(pool, new SparePages());
+    this.pages = new WaitingPages(pool, ReadAhead.forOneWalk(pool, limits));
   }
 
   /** Any thread. */

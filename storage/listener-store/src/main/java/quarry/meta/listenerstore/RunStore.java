@@ -15,12 +15,12 @@ import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.merge.Preload;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.read.LayerView;
+import quarry.meta.listenerstore.read.ReadAhead;
 import quarry.meta.listenerstore.read.WaitingPages;
 import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.RunSet;
 import quarry.meta.listenerstore.run.RunSummary;
 import quarry.meta.listenerstore.run.RunWriter;
-import quarry.meta.listenerstore.run.SparePages;
 import quarry.meta.listenerstore.run.StoreFailures;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.listenerstore.upgrade.OldFormat;
@@ -71,6 +71,7 @@ public final class RunStore implements OrderedStore {
 
   private final Folder folder;
   private final Preload preload;
+  private final ReadAhead readAhead;
   private final RunFiles files;
   private final Contents contents;
   private final LastingViews lasting;
@@ -91,10 +92,11 @@ public final class RunStore implements OrderedStore {
       Folder folder, PagePool pool, StoreLimits limits, LongSupplier random, boolean readOnly) {
     this.folder = folder;
     this.readOnly = readOnly;
-    this.preload = new Preload(pool, this::runs);
+    this.preload = new Preload(pool, limits, this::runs);
     this.files = new RunFiles(folder, pool, preload, limits, random);
+    this.readAhead = ReadAhead.shared(pool, limits);
     ThreadLocal<RunPages> waiting =
-        ThreadLocal.withInitial(() -> new WaitingPages(pool, new SparePages()));
+        ThreadLocal.withInitial(() -> new WaitingPages(pool, readAhead));
     try {
       Manifest manifest =
           readOnly ? Manifest.readMended(folder) : Manifest.read(folder, Manifest.NAME);
@@ -386,6 +388,7 @@ public final class RunStore implements OrderedStore {
       closed = true;
       workers.forEach(RunStore::stop);
       files.closeAll();
+      readAhead.clear();
       main.lock.unlock();
     }
   }

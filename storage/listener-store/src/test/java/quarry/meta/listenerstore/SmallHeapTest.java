@@ -4,13 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -73,6 +79,78 @@ class SmallHeapTest {
       }
       assertThat(Changes.text(pin)).hasSize(1000);
     }
+  }
+
+  @Test
+  void aViewIsOutdatedOnceItCouldKeepTwoFlushedBuffers() {
+    store.write(rows(0, 1));
+    try (StoreView view = store.view()) {
+      store.flush();
+      assertThat(view.isOutdated()).isFalse();
+
+      store.write(rows(1, 2));
+      store.flush();
+      assertThat(view.isOutdated()).isTrue();
+    }
+  }
+
+  @Test
+  void threadsThatScanInTurnAllocateOneReadAheadBetweenThem() {
+    SplittableRandom random = new SplittableRandom(2);
+    for (int i = 0; i < 3000; i++) {
+      store.write(List.of(new Row(key(i), randomValue(random), Row.Prior.ABSENT)));
+    }
+    store.close();
+    try (RunStore cold = RunStore.open(folder, new PagePool(64 << 10), LIMITS, random::nextLong);
+        StoreView view = cold.view()) {
+      List<Long> allocated =
+          IntStream.range(0, 12).mapToObj(_ -> bytesAllocatedByNewThreadsScan(view)).toList();
+
+      assertThat(allocated.getLast()).isLessThan(128 << 10);
+    }
+  }
+
+  @Test
+  void threadsThatScanAtOnceEachGetEveryRow() {
+    SplittableRandom random = new SplittableRandom(3);
+    for (int i = 0; i < 2000; i++) {
+      store.write(List.of(new Row(key(i * 7 % 2000), randomValue(random), Row.Prior.ABSENT)));
+    }
+    store.close();
+    try (RunStore cold = RunStore.open(folder, new PagePool(64 << 10), LIMITS, random::nextLong);
+        StoreView view = cold.view();
+        ExecutorService threads = Executors.newFixedThreadPool(24)) {
+      List<String> alone = Changes.text(view);
+
+      var scans =
+          IntStream.range(0, 24)
+              .mapToObj(
+                  _ ->
+                      CompletableFuture.supplyAsync(
+                          () -> alone.equals(Changes.text(view)), threads))
+              .toList();
+
+      assertThat(alone).hasSize(2000);
+      assertThat(scans).allMatch(CompletableFuture::join);
+    }
+  }
+
+  private static byte[] randomValue(SplittableRandom random) {
+    byte[] value = new byte[900];
+    random.nextBytes(value);
+    return value;
+  }
+
+  private static long bytesAllocatedByNewThreadsScan(StoreView view) {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    Supplier<Long> scan =
+        () -> {
+          try (StoreCursor cursor = view.cursor(new byte[0], Changes.end())) {
+            while (cursor.next()) {}
+          }
+          return threads.getCurrentThreadAllocatedBytes();
+        };
+    return CompletableFuture.supplyAsync(scan, task -> new Thread(task).start()).join();
   }
 
   @Test

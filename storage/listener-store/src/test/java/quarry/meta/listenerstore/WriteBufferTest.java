@@ -17,11 +17,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.listenerstore.buffer.WriteBuffer;
 import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.listenerstore.read.ReadAhead;
 import quarry.meta.listenerstore.read.WaitingPages;
 import quarry.meta.listenerstore.run.Entries;
 import quarry.meta.listenerstore.run.Layer;
 import quarry.meta.listenerstore.run.RunPages;
-import quarry.meta.listenerstore.run.SparePages;
+import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row;
@@ -29,7 +30,8 @@ import quarry.meta.namespace.store.Row.Prior;
 import quarry.meta.namespace.store.buffer.Chunks;
 
 class WriteBufferTest {
-  private static final RunPages NO_PAGES = new WaitingPages(new PagePool(0), new SparePages());
+  private static final RunPages NO_PAGES =
+      new WaitingPages(new PagePool(0), ReadAhead.forOneWalk(new PagePool(0), StoreLimits.DEFAULT));
 
   /** Keys of two or three letters are often each other's prefixes, and fill four levels. */
   @ParameterizedTest

@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,8 @@ public final class MemoryStore implements OrderedStore {
   private volatile RowTree rows;
   private volatile RowTree flushed;
   private volatile Runnable beforeEachRow = () -> {};
+
+  private final AtomicInteger outdatings = new AtomicInteger();
 
   public MemoryStore() {
     this(RowTree.EMPTY);
@@ -42,6 +46,11 @@ public final class MemoryStore implements OrderedStore {
     beforeEachRow = task;
   }
 
+  /** Makes the views that are open now {@linkplain StoreView#isOutdated outdated}. */
+  public void outdateViews() {
+    outdatings.incrementAndGet();
+  }
+
   @Override
   public void write(List<Row> changes) {
     RowTree changed = rows;
@@ -62,7 +71,8 @@ public final class MemoryStore implements OrderedStore {
 
   @Override
   public StoreView view() {
-    return new View(rows, () -> beforeEachRow.run());
+    int before = outdatings.get();
+    return new View(rows, () -> beforeEachRow.run(), () -> outdatings.get() > before);
   }
 
   @Override
@@ -97,7 +107,13 @@ public final class MemoryStore implements OrderedStore {
   @Override
   public void close() {}
 
-  private record View(RowTree rows, Runnable beforeEachRow) implements StoreView {
+  private record View(RowTree rows, Runnable beforeEachRow, BooleanSupplier outdated)
+      implements StoreView {
+    @Override
+    public boolean isOutdated() {
+      return outdated.getAsBoolean();
+    }
+
     @Override
     public byte @Nullable [] get(byte[] key) {
       return rows.get(key);

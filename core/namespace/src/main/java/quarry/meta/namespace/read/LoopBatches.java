@@ -65,14 +65,18 @@ final class LoopBatches {
    *     replies
    */
   void add(Call call, PlainReads reads, Consumer<Call> unanswered) {
-    due.add(new GatheredReads(call, reads, unanswered));
-    dueReads += reads.attached();
+    schedule(new GatheredReads(call, reads, unanswered));
+    if (dueReads >= ENOUGH_READS && !isAnswering) {
+      answerDue();
+    }
+  }
+
+  private void schedule(GatheredReads gathered) {
+    due.add(gathered);
+    dueReads += gathered.reads.attached();
     if (!isScheduled) {
       isScheduled = true;
       host.later(answerTask);
-    }
-    if (dueReads >= ENOUGH_READS && !isAnswering) {
-      answerDue();
     }
   }
 
@@ -117,6 +121,7 @@ final class LoopBatches {
 
   private void resume(List<GatheredReads> calls, PlainAnswers.Source source) {
     List<GatheredReads> taking = new ArrayList<>(calls.size());
+    boolean mustLeave = reader.mustLeave(source.view());
     for (GatheredReads each : calls) {
       FairShare share = each.call.share();
       if (each.call.batch() != null
@@ -125,6 +130,10 @@ final class LoopBatches {
           && !share.isWritable()) {
         // Its caller has stopped reading meanwhile, so its lists must wait for room.
         each.unanswered.accept(each.call);
+      } else if (mustLeave) {
+        // The records that came with their pages belong to the old view.
+        each.waits = null;
+        schedule(each);
       } else {
         taking.add(each);
       }

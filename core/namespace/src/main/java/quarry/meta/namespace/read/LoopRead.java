@@ -2,6 +2,7 @@ package quarry.meta.namespace.read;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +11,21 @@ import quarry.meta.namespace.store.Fetch;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.Reply;
 
-/** Runs one read in a {@link LoopReader}. It keeps to one view, however often it has to wait. */
+/**
+ * Runs one read in a {@link LoopReader}. Its answer comes from one view, however often it has to
+ * wait. If the store needs that view back, the read begins again with a newer one.
+ */
 final class LoopRead implements ReadContext {
   private static final int NOT_WAITING = -1;
+
+  /** Each attempt has outlasted the filling of a write buffer, so another node would be faster. */
+  private static final int MAX_RESTARTS = 2;
+
+  /**
+   * Behind a long queue for the disk, a read can lose one page from the pool while it waits for the
+   * next, for ever. Its caller has given up by then, and it only makes the queue longer.
+   */
+  private static final long MAX_NANOS_WHEN_BEHIND = TimeUnit.SECONDS.toNanos(5);
 
   final Call call;
   private final LoopReader reader;
@@ -20,6 +33,8 @@ final class LoopRead implements ReadContext {
   private @Nullable NamespaceView view;
   private boolean ended;
   private boolean counted;
+  private long firstWaitNanos;
+  private int restarts;
 
   /** Among the reader's waiting reads, each of which has its own reference to its view. */
   int place = NOT_WAITING;
@@ -66,6 +81,7 @@ final class LoopRead implements ReadContext {
     if (refusal == null) {
       if (!counted) {
         counted = true;
+        firstWaitNanos = reader.host.nanos();
         reader.host.waited();
       }
       fetch.load(
@@ -106,6 +122,10 @@ final class LoopRead implements ReadContext {
   /** Ends it without a reply. */
   private void leave() {
     ended = true;
+    releaseView();
+  }
+
+  private void releaseView() {
     if (place != NOT_WAITING) {
       reader.forget(this);
       place = NOT_WAITING;
@@ -123,8 +143,27 @@ final class LoopRead implements ReadContext {
 
   /** The read may have outlasted the lag limit, its credential or its caller. */
   private void resume(Supplier<@Nullable Reply> next) {
+    if (ended) {
+      return;
+    }
     Reply refusal = call.reasonToStop();
-    run(refusal == null ? next : () -> refusal);
+    if (refusal != null || isHopeless()) {
+      end(refusal != null ? refusal : LoopReader.OVERLOADED);
+    } else if (!reader.mustLeave(view())) {
+      run(next);
+    } else if (restarts++ < MAX_RESTARTS) {
+      releaseView();
+      view = null;
+      reader.start(this);
+    } else {
+      end(LoopReader.OVERLOADED);
+    }
+  }
+
+  private boolean isHopeless() {
+    return counted
+        && reader.isBehind()
+        && reader.host.nanos() - firstWaitNanos > MAX_NANOS_WHEN_BEHIND;
   }
 
   /** Takes a step such as {@link Read#attempt}, and sends its reply if it has one. */

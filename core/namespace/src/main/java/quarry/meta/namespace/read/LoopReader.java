@@ -37,6 +37,9 @@ public final class LoopReader {
 
     /** Told of each read that has to wait for the disk. */
     void waited();
+
+    /** The loop's monotonic clock. */
+    long nanos();
   }
 
   /** Enough to share a view and a system call, and few enough that the disk starts early. */
@@ -48,7 +51,7 @@ public final class LoopReader {
   /** Twice what the disk is given at once. */
   static final int BEHIND = 256;
 
-  private static final Reply OVERLOADED = Replies.overloaded("this node's disk is overloaded");
+  static final Reply OVERLOADED = Replies.overloaded("this node's disk is overloaded");
 
   final Fetcher fetcher;
   final Host host;
@@ -92,11 +95,7 @@ public final class LoopReader {
       batches.add(call, plain, deferred -> add(deferred, ifLarge));
       return;
     }
-    due.add(new LoopRead(this, call, ifLarge));
-    if (!isScheduled) {
-      isScheduled = true;
-      host.later(answerTask);
-    }
+    start(new LoopRead(this, call, ifLarge));
   }
 
   /**
@@ -122,6 +121,23 @@ public final class LoopReader {
   /** Counts the pages that batches wait for, and one for each other waiting read. */
   int backlog() {
     return waiting.size() + batches.awaitedPages();
+  }
+
+  /** Has a read begin in the loop's next turn, with the newest view. */
+  void start(LoopRead read) {
+    due.add(read);
+    if (!isScheduled) {
+      isScheduled = true;
+      host.later(answerTask);
+    }
+  }
+
+  /** Whether a read that has waited must give this view up. No budget pays for what it keeps. */
+  boolean mustLeave(NamespaceView view) {
+    Reads reads = view.rows().isOutdated() ? host.reads() : null;
+    try (NamespaceView newest = reads == null ? null : reads.acquire()) {
+      return newest != null && newest.index() > view.index();
+    }
   }
 
   /** Returns the refusal if too many are waiting already, or the caller's memory is used up. */

@@ -42,6 +42,14 @@ public interface StoreView extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Whether the store asks the reader of this ordinary view to move to a newer one, because views
+   * this old would keep more than one flushed write buffer in the heap.
+   */
+  default boolean isOutdated() {
+    return false;
+  }
+
   /** Called after every cursor has been closed. */
   @Override
   void close();

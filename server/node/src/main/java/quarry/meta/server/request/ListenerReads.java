@@ -46,6 +46,11 @@ final class ListenerReads implements LoopReader.Host {
   }
 
   @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
   public void waited() {
     parts.counters().uncachedReads.increment();
   }

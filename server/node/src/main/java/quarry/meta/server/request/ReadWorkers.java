@@ -16,20 +16,16 @@ import java.util.concurrent.TimeUnit;
 public final class ReadWorkers implements AutoCloseable {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-  /** A read that misses memory leaves its core idle, and a disk is fastest with many at once. */
-  private final ExecutorService stats =
-      pool("read-stat", Math.clamp(8L * CORES, 8, 64), new LinkedBlockingQueue<>(), 4);
-
-  private final ExecutorService lists =
-      pool("read-list", Math.clamp(6L * CORES, 6, 48), new LinkedBlockingQueue<>(), 3);
+  private final ExecutorService stats;
+  private final ExecutorService lists;
 
   /** Scans, summaries and filtered listings get at most half of the cores. */
   private final ExecutorService scans =
       pool("scan", Math.clamp(CORES / 2, 1, 8), new LinkedBlockingQueue<>(), 2);
 
   // One credential gets at most half of a queue's places.
-  private final FairWorkers statTurns = new FairWorkers(stats, 8192);
-  private final FairWorkers listTurns = new FairWorkers(lists, 8192);
+  private final FairWorkers statTurns;
+  private final FairWorkers listTurns;
   private final FairWorkers scanTurns = new FairWorkers(scans, 4096);
 
   /** Apart from scans, so that one mirror's rebuild does not hold up another's tail. */
@@ -38,6 +34,17 @@ public final class ReadWorkers implements AutoCloseable {
   /** A listener's, where it cannot use AIO. Its loops bound how many reads they start. */
   private final ExecutorService pages =
       pool("read-page", Math.clamp(8L * CORES, 8, 64), new LinkedBlockingQueue<>(), 4);
+
+  /** Takes the most threads that the heap has room for, for stats and again for lists. */
+  public ReadWorkers(int most) {
+    // A read that misses memory leaves its core idle, and a disk is fastest with many at once.
+    int forStats = Math.min(Math.clamp(8L * CORES, 8, 64), most);
+    int forLists = Math.min(Math.clamp(6L * CORES, 6, 48), most);
+    stats = pool("read-stat", forStats, new LinkedBlockingQueue<>(), 4);
+    lists = pool("read-list", forLists, new LinkedBlockingQueue<>(), 3);
+    statTurns = new FairWorkers(stats, 8192);
+    listTurns = new FairWorkers(lists, 8192);
+  }
 
   Executor pages() {
     return pages;

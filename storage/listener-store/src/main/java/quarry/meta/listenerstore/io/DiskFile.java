@@ -18,8 +18,10 @@ final class DiskFile implements Folder.Reader, Folder.Writer {
   static final int ALIGNMENT = 4096;
 
   private static final int PIECE_BYTES = 256 << 10;
+
+  /** Only as long as a thread has needed, since most read single pages. */
   private static final ThreadLocal<MemorySegment> ALIGNED =
-      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(PIECE_BYTES, ALIGNMENT));
+      ThreadLocal.withInitial(() -> MemorySegment.NULL);
 
   final int fd;
   final boolean direct;
@@ -47,7 +49,7 @@ final class DiskFile implements Folder.Reader, Folder.Writer {
   @Override
   public void read(long offset, byte[] into, int length) throws IOException {
     for (int done = 0; done < length; ) {
-      MemorySegment piece = ALIGNED.get().asSlice(0, Math.min(PIECE_BYTES, length - done));
+      MemorySegment piece = piece(length - done);
       int count = (int) Libc.pread(fd, piece, offset + done);
       if (count == 0 || count % ALIGNMENT != 0) {
         throw new EOFException("the file ends before byte " + (offset + length));
@@ -60,7 +62,7 @@ final class DiskFile implements Folder.Reader, Folder.Writer {
   @Override
   public void append(byte[] bytes, int length) throws IOException {
     for (int done = 0; done < length; ) {
-      MemorySegment piece = ALIGNED.get().asSlice(0, Math.min(PIECE_BYTES, length - done));
+      MemorySegment piece = piece(length - done);
       MemorySegment.copy(bytes, done, piece, JAVA_BYTE, 0, (int) piece.byteSize());
       int count = (int) Libc.pwrite(fd, piece, written);
       done += count;
@@ -79,5 +81,13 @@ final class DiskFile implements Folder.Reader, Folder.Writer {
       closed = true;
       Libc.close(fd);
     }
+  }
+
+  private static MemorySegment piece(int leftBytes) {
+    int length = Math.min(PIECE_BYTES, leftBytes);
+    if (ALIGNED.get().byteSize() < length) {
+      ALIGNED.set(Arena.ofAuto().allocate(Integer.highestOneBit(2 * length - 1), ALIGNMENT));
+    }
+    return ALIGNED.get().asSlice(0, length);
   }
 }

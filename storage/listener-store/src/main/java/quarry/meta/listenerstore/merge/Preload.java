@@ -15,13 +15,14 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.page.PagePool.Rank;
+import quarry.meta.listenerstore.read.ReadAhead;
 import quarry.meta.listenerstore.read.WaitingPages;
 import quarry.meta.listenerstore.run.KeptKeys;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.RunPages;
 import quarry.meta.listenerstore.run.RunSet;
 import quarry.meta.listenerstore.run.RunSummary;
-import quarry.meta.listenerstore.run.SparePages;
+import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.store.StoreMemory;
 
 /**
@@ -60,10 +61,10 @@ public final class Preload implements StoreMemory {
   private volatile @Nullable KeptKeys loaded;
   private volatile boolean isStopped;
 
-  public Preload(PagePool pool, Supplier<RunSet> current) {
+  public Preload(PagePool pool, StoreLimits limits, Supplier<RunSet> current) {
     this.pool = pool;
     this.current = current;
-    this.pages = new WaitingPages(pool, new SparePages());
+    this.pages = new WaitingPages(pool, ReadAhead.forOneWalk(pool, limits));
   }
 
   /** Called once, before any other thread has this object. */

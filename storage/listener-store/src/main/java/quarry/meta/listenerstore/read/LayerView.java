@@ -3,6 +3,7 @@ package quarry.meta.listenerstore.read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.buffer.BufferCopy;
@@ -38,16 +39,26 @@ public final class LayerView implements StoreView {
   private final List<WriteBuffer.Snapshot> buffers;
   private final RunSet runs;
   private final Context context;
+  private final BooleanSupplier isOutdated;
   private final List<Layer> layers;
   private final AtomicInteger users = new AtomicInteger(1);
 
   /** Takes over the snapshots, which are the newest first, and one use of the runs. */
-  public LayerView(List<WriteBuffer.Snapshot> buffers, RunSet runs, Context context) {
-    this(buffers, List.of(), runs, context);
+  public LayerView(
+      List<WriteBuffer.Snapshot> buffers,
+      RunSet runs,
+      Context context,
+      BooleanSupplier isOutdated) {
+    this(buffers, List.of(), runs, context, isOutdated);
   }
 
   private LayerView(
-      List<WriteBuffer.Snapshot> buffers, List<BufferCopy> copies, RunSet runs, Context context) {
+      List<WriteBuffer.Snapshot> buffers,
+      List<BufferCopy> copies,
+      RunSet runs,
+      Context context,
+      BooleanSupplier isOutdated) {
+    this.isOutdated = isOutdated;
     this.copies = copies;
     this.buffers = buffers;
     this.runs = runs;
@@ -81,7 +92,7 @@ public final class LayerView implements StoreView {
     all.forEach(copy -> copy.runs().retain());
     List<WriteBuffer.Snapshot> newer =
         buffers.stream().limit(buffers.size() - 1L).map(WriteBuffer.Snapshot::retain).toList();
-    return new LayerView(newer, all, runs.retain(), context);
+    return new LayerView(newer, all, runs.retain(), context, isOutdated);
   }
 
   Layers forBatches() {
@@ -111,6 +122,11 @@ public final class LayerView implements StoreView {
     } catch (IndexOutOfBoundsException e) {
       throw StoreFailures.malformed(e);
     }
+  }
+
+  @Override
+  public boolean isOutdated() {
+    return isOutdated.getAsBoolean();
   }
 
   /** Returns all of its puts and deletes, for a thread that may wait. */

@@ -1,42 +1,24 @@
 package quarry.meta.listenerstore.read;
 
-import java.util.List;
-import java.util.stream.Stream;
 import quarry.meta.listenerstore.page.Page;
-import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.RunPages;
-import quarry.meta.listenerstore.run.RunSet;
 import quarry.meta.listenerstore.run.SparePages;
 
 /**
- * Gets pages for one thread that may wait: a scan, an audit or a merge. It reads further ahead the
- * longer a walk goes on, and leaves the pool's rows as they are. It checks pages from the pool too,
- * so that neither a merge nor an audit passes over memory that has gone bad.
+ * Gets pages for one thread that may wait: a scan, an audit or a merge. It leaves the pool's rows
+ * as they are. It checks pages from the pool too, so that neither a merge nor an audit passes over
+ * memory that has gone bad.
  */
 public final class WaitingPages implements RunPages {
-  /** One for each level, and for overflow pages. */
-  private static final int WINDOWS = RunSet.LEVELS + 2;
-
-  private static final int MAX_WINDOW_PAGES = 64;
-
-  /** Consecutive pages of one run. */
-  private static final class Window {
-    byte[] bytes = {};
-    long firstTag;
-    int count;
-    long usedAt;
-  }
-
   private final PagePool pool;
-  private final SparePages spare;
-  private final List<Window> windows = Stream.generate(Window::new).limit(WINDOWS).toList();
-  private long uses;
+  private final ReadAhead ahead;
+  private final SparePages spare = new SparePages();
 
-  public WaitingPages(PagePool pool, SparePages spare) {
+  public WaitingPages(PagePool pool, ReadAhead ahead) {
     this.pool = pool;
-    this.spare = spare;
+    this.ahead = ahead;
   }
 
   @Override
@@ -50,9 +32,7 @@ public final class WaitingPages implements RunPages {
     if (pool.read(run.table(), number, into, !isRows)) {
       run.check(number, into.bytes, 0);
     } else if (isRows) {
-      Window window = windowOf(run, number, count);
-      int offset = (int) (run.table().tag(number) - window.firstTag) * PageFormat.SIZE;
-      System.arraycopy(window.bytes, offset, into.bytes, 0, PageFormat.SIZE);
+      ahead.read(run, number, count, into.bytes);
       run.check(number, into.bytes, 0);
     } else {
       pool.pagesRead().increment();
@@ -81,36 +61,5 @@ public final class WaitingPages implements RunPages {
   @Override
   public SparePages spare() {
     return spare;
-  }
-
-  private Window windowOf(Run run, int number, int needed) {
-    long tag = run.table().tag(number);
-    Window reused = windows.getFirst();
-    int wanted = needed;
-    for (Window window : windows) {
-      long past = tag - window.firstTag - window.count;
-      if (tag >= window.firstTag && past < 0) {
-        window.usedAt = ++uses;
-        return window;
-      }
-      // Pages that the pool had leave gaps in a walk.
-      if (past >= 0 && past < MAX_WINDOW_PAGES && window.count > 0) {
-        reused = window;
-        wanted = Math.max(needed, 4 * window.count);
-        break;
-      }
-      reused = window.usedAt < reused.usedAt ? window : reused;
-    }
-    int count = Math.min(Math.min(wanted, MAX_WINDOW_PAGES), run.summary().indexAt() - number);
-    if (reused.bytes.length < count * PageFormat.SIZE) {
-      reused.bytes = new byte[count * PageFormat.SIZE];
-    }
-    reused.count = 0;
-    pool.pagesRead().add(count);
-    run.readPages(number, count, reused.bytes);
-    reused.firstTag = tag;
-    reused.count = count;
-    reused.usedAt = ++uses;
-    return reused;
   }
 }

@@ -44,6 +44,11 @@ final class SimReads implements LoopReader.Host {
   }
 
   @Override
+  public long nanos() {
+    return cluster.world().now();
+  }
+
+  @Override
   public void waited() {
     cluster.world().hit(Probe.READ_WAITED_FOR_PAGES, node.machine().id());
   }
