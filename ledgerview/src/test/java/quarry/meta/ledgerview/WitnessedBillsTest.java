@@ -2,6 +2,7 @@ package quarry.meta.ledgerview;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.nio.file.Path;
 import java.time.Instant;
@@ -174,12 +175,17 @@ class WitnessedBillsTest {
   @Test
   void andConfirmsRightClocksThoughEachCommitTakesSevenSeconds() throws Exception {
     try (Rig _ = open(Engine.SQLITE)) {
-      for (int second = 0; second < 140; second++) {
-        isInDatabase = second % 7 != 0;
-        run(1, 0);
-      }
+      long slowSinceMs = trueMs;
+      isInDatabase = true;
+      requireNonNull(mirror).hook =
+          (step, _) -> {
+            if (step.equals("committed")) {
+              assertThatNoException().isThrownBy(() -> run(7, 0));
+            }
+          };
+      rig.pollEvery(250, 20, requireNonNull(mirror));
 
-      assertThat(checkExact()).contains(startOf(trueMs) - 2 * PERIOD_MS);
+      assertThat(checkExact()).contains(startOf(slowSinceMs) + PERIOD_MS);
     }
   }
 
