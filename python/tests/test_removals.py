@@ -2,6 +2,7 @@
 
 import errno
 import random
+from contextlib import suppress
 
 import pytest
 from cluster import KEY
@@ -86,8 +87,18 @@ def test_a_move_removes_exactly_what_it_copied(fs, bucket, other, source, target
     assert other.keys() == expected
 
 
-@pytest.mark.parametrize("sources, targets", [(["d/a", "e/a"], ["a", "a"]), (["d/a", "e/a"], ["e/a", "d/a"])])
-def test_a_move_in_which_files_would_meet_is_refused(fs, bucket, other, sources, targets):
+def test_a_move_copies_all_of_a_file_that_outgrew_its_cached_size(cached, bucket, other, monkeypatch):
+    monkeypatch.setattr("s3fs.core.MANAGED_COPY_THRESHOLD", 1)
+    other.write("in/a", data="short")
+    cached.ls(f"{bucket}/in")
+    other.write("in/a", data="much longer")
+    cached.mv(f"{bucket}/in/a", f"{bucket}/b")
+    assert {key: other.read(key) for key in other.keys()} == {"b": "much longer"}
+
+
+@pytest.mark.parametrize("targets", [["a", "a"], ["e/a", "d/a"], ["to/", "to/"]])
+def test_a_move_in_which_files_would_meet_is_refused(fs, bucket, other, targets):
+    sources = ["d/a", "e/a"]
     other.write(*sources)
     with pytest.raises(ValueError, match="nothing was moved"):
         fs.mv([f"{bucket}/{key}" for key in sources], [f"{bucket}/{key}" for key in targets])
@@ -98,6 +109,12 @@ def test_a_removal_keeps_to_its_depth(fs, bucket, other):
     other.write("d/a", "d/e/a")
     fs.rm(f"{bucket}/d", recursive=True, maxdepth=1)
     assert other.keys() == ["d/e/a"]
+
+
+def test_a_removal_takes_an_iterator(fs, bucket, other):
+    other.write("a", "b", "c")
+    fs.rm(f"{bucket}/{key}" for key in "ab")
+    assert other.keys() == ["c"]
 
 
 LOOKS = {
@@ -120,6 +137,17 @@ def test_a_removal_spares_what_came_after_a_listing(cluster, bucket, other, cach
     fs.rm(f"{bucket}/{pattern}")
     assert [key for key in other.keys() if key.startswith("in/")] == [
         "in/1/new.csv", "in/2/mark", "in/2/new.csv", "in/3/new.csv"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="journal/bugs/python-wider-removal-takes-new-files.md")
+def test_a_removal_that_is_wider_than_the_glob_spares_what_came_later(fs, bucket, other):
+    other.write("in/1/_SUCCESS", "in/1/data")
+    fs.glob(f"{bucket}/in/*/_SUCCESS")
+    other.write("in/2/data")
+    with suppress(OSError):
+        fs.rm(f"{bucket}/in/*/*")
+    assert "in/2/data" in other.keys()
 
 
 def test_a_file_that_only_a_later_listing_showed_is_removed_once_it_is_read(fs, bucket, other):

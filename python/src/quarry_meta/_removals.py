@@ -74,7 +74,9 @@ class SparingFileSystem(StrictFileSystem):
     async def _rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None,
                   **kwargs: Any) -> Any:
         """s3fs ignores `maxdepth`, and removes the whole tree."""
-        given = self._strip_protocol([path] if isinstance(path, str | os.PathLike) else list(path))
+        if not isinstance(path, str | os.PathLike):
+            path = list(path)
+        given = self._strip_protocol(path if isinstance(path, list) else [path])
         if maxdepth is None and not any(map(has_magic, given)):
             return await super()._rm(path, recursive, **kwargs)
         paths = sorted({key for each in given for key in await self._to_remove(each, recursive, maxdepth)})
@@ -116,8 +118,10 @@ class SparingFileSystem(StrictFileSystem):
                  for (source, target), info in zip(pairs, infos)
                  if source != target and (info["type"] == "file" or source.endswith("/"))]
         sources = {source for (source, _), info in zip(pairs, infos) if info["type"] == "file"}
-        for target, count in Counter(target for _, target, _ in moves if not target.endswith("/")).items():
-            if count > 1 or target in sources:
+        arrivals = Counter(target for _, target, _ in moves)
+        for source, target, _ in moves:
+            is_marker = source.endswith("/") and target.endswith("/")
+            if not is_marker and (arrivals[target] > 1 or target in sources):
                 raise ValueError(f"nothing was moved, since two of its files would meet at {target}")
         await in_parallel(lambda move: self._copy_key(move[0], move[1]), moves, CALLS_IN_FLIGHT)
         await in_parallel(lambda removal: self._remove_if_unchanged(*removal),
@@ -131,6 +135,8 @@ class SparingFileSystem(StrictFileSystem):
 
     async def _copy_key(self, source: str, target: str) -> None:
         if not source.endswith("/"):
+            # s3fs copies a large file only up to its cached size. The notes for removals stay.
+            super().invalidate_cache(source)
             await self._cp_file(source, target)
         elif self.split_path(target)[1]:
             await self._copy_basic(source, target)
