@@ -59,7 +59,7 @@ A put that replaces a null version still leaves no tombstone, since it may have 
 
 - The rows of tombstones and of a bucket's tracking have three more fields. Nodes of 0.6.0 keep and ignore them, so no format level is needed.
 - During a migration, a delete in a versioned bucket reads the key's tombstone. No other write reads more.
-- Beginning a versioned bucket's migration raises the cluster's versions by 2^20, until they reach 2^44.
+- Beginning a versioned bucket's migration raises the cluster's versions by 2^20, until they reach 2^50.
 - An import reads the receipts of a key's versions, and the parts of each version that a row may describe.
 - More keys are unsettled: those above, and those whose rows belong beneath a version from before the migration, if the bucket had a delete or another migration before it.
 

@@ -149,6 +149,20 @@ class DeleteTrackingTest {
   }
 
   @Test
+  void aMigrationLeavesIdsAfterRestoresHaveRaisedTheVersions() {
+    long afterTenRestores = 10L << 44;
+    Write.Builder raise = Requests.versioning(Versioning.VERSIONING_ENABLED);
+    raise.getUpdateBucketBuilder().setReserveVersionIds(afterTenRestores);
+    node.write(raise);
+
+    long start = versionOf(begin());
+
+    assertThat(start).isGreaterThan(afterTenRestores);
+    assertThat(read(node).getTracking().getReservedThrough())
+        .isEqualTo(start + VersionIds.IMPORT_ROOM);
+  }
+
+  @Test
   void writesThatDeleteNothingLeaveABucketTracked() {
     node.write(Requests.put("stored", "again"));
     node.write(rename("stored", "stored"));

@@ -24,8 +24,11 @@ import quarry.meta.protocol.wire.Tombstone.Removed;
  * may begin while its bucket is missing, and the bucket that is then created takes it over.
  */
 final class DeleteTracker {
-  /** Any writer may begin migrations, and must not be able to use up the versions by that. */
-  private static final long NO_ROOM_FROM = 1L << 44;
+  /**
+   * Any writer may begin migrations, and must not be able to use up the versions by that. Restores
+   * skip up to 2^44 each, and it takes about 128 of them to get here.
+   */
+  private static final long NO_ROOM_FROM = 1L << 50;
 
   private final ByteString bucket;
   private final RowKey row;
