@@ -136,6 +136,39 @@ class CompareTest {
   }
 
   @Test
+  void aWriteToAnotherVersionOfTheSameSizeExcusesNoLostOne() throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    StringBuilder rows = new StringBuilder("key,size,etag,modified,isLatest\n");
+    Map<String, DeleteOp> removals = new HashMap<>();
+    for (String etag : List.of("lost", "lost-too", "", "uncovered", "newest")) {
+      Receipt put = client.put(bucket, PutOp.of("a", 1, etag.isEmpty() ? "unlisted" : etag));
+      removals.put(etag, DeleteOp.of("a").versionId(put.versionId().orElseThrow()));
+      rows.append("a,1,%s,%s,%b\n".formatted(etag, put.modified(), etag.equals("newest")));
+    }
+    Consumer<String> remove = etag -> client.delete(bucket, requireNonNull(removals.get(etag)));
+    List.of("lost", "lost-too").forEach(remove);
+    Instant asOf = beginInventory();
+    List.of("", "newest").forEach(remove);
+    Path file = Files.writeString(dir.resolve("inventory.csv"), rows);
+
+    Cli.Run run =
+        cli.run(
+            "compare",
+            file,
+            "--bucket",
+            bucket,
+            "--as-of",
+            asOf,
+            "--state-dir",
+            dir,
+            "--without-etags");
+
+    assertThat(run.out())
+        .contains("Old versions: 1 the same, 1 changed since the inventory, 2 different");
+    assertThat(run.code()).isEqualTo(4);
+  }
+
+  @Test
   void aBucketThatKeepsNoVersionsSaysSo() throws IOException {
     put("a");
     Instant asOf = beginInventory();

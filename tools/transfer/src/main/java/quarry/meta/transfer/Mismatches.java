@@ -33,17 +33,22 @@ final class Mismatches implements ChangesSince.Reader {
       ", and the clocks disagree on whether it was written before that began; use a newer"
           + " inventory";
 
-  /** A key's current object, or else those of its old versions that have one size. */
-  private record Name(String bucket, ByteString key, long versionSize) {
+  /** A key's current object, or else those of its old versions that have one size and etag. */
+  private record Name(String bucket, ByteString key, long versionSize, String versionEtag) {
     private static final long CURRENT = -1;
     private static final long MARKER = -2;
 
     Name(String bucket, ByteString key) {
-      this(bucket, key, CURRENT);
+      this(bucket, key, CURRENT, "");
     }
 
     Name(String bucket, ByteString key, ObjectRecord version, boolean isMarker) {
-      this(bucket, key, isMarker ? MARKER : version.getSize());
+      this(bucket, key, isMarker ? MARKER : version.getSize(), isMarker ? "" : version.getEtag());
+    }
+
+    /** The name that a row gives it which has no etag. */
+    Name withoutEtag() {
+      return new Name(bucket, key, versionSize, "");
     }
   }
 
@@ -79,7 +84,7 @@ final class Mismatches implements ChangesSince.Reader {
 
   /**
    * Adds an old version that only one side has. A later write to one of the key's versions of the
-   * same size explains it.
+   * same size and etag explains it.
    *
    * @param listed its row, if that side is the inventory
    */
@@ -159,11 +164,11 @@ final class Mismatches implements ChangesSince.Reader {
   @Override
   public void onOldVersion(Change change, long timeMs) {
     ObjectRecord version = change.hasBefore() ? change.getBefore() : change.getAfter();
+    Name name = new Name(change.getBucket(), change.getKey(), version, version.getDeleteMarker());
     // One that has only become old cannot be why another is missing.
-    excuseIf(
-        new Name(change.getBucket(), change.getKey(), version, version.getDeleteMarker()),
-        timeMs,
-        found -> change.hasBefore() || found.mismatch.listed() == null);
+    Predicate<Pending> isExplained = found -> change.hasBefore() || found.mismatch.listed() == null;
+    excuseIf(name, timeMs, isExplained);
+    excuseIf(name.withoutEtag(), timeMs, isExplained);
   }
 
   private boolean explains(Change change, Pending found, boolean isUncovered) {
