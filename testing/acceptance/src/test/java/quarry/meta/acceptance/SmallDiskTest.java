@@ -324,14 +324,18 @@ class SmallDiskTest {
       try {
         client.batch("data", puts(batch));
       } catch (UnavailableException | OutcomeUnknownException e) {
-        // The second is that same refusal, of a batch that had been sent to an earlier leader too.
-        if (!String.valueOf(e.getMessage()).contains("short of disk space")) {
+        if (!isForSpace(e)) {
           throw e;
         }
         return batch;
       }
       LockSupport.parkNanos(pause.toNanos());
     }
+  }
+
+  /** That refusal has an unknown outcome if the write had been sent to an earlier leader too. */
+  private static boolean isForSpace(Throwable refusal) {
+    return String.valueOf(refusal.getMessage()).contains("short of disk space");
   }
 
   private List<PutOp> puts(int batch) {
@@ -352,7 +356,10 @@ class SmallDiskTest {
   private static void awaitNewKey(QuarryClient client) {
     await()
         .atMost(MixedCluster.PATIENCE)
-        .ignoreException(UnavailableException.class)
+        .ignoreExceptionsMatching(
+            e ->
+                e instanceof UnavailableException
+                    || (e instanceof OutcomeUnknownException && isForSpace(e)))
         .until(() -> client.put("data", PutOp.of("new", 1, "etag")).index() > 0);
   }
 }

@@ -7,8 +7,10 @@ import org.junit.jupiter.api.Test;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Batch;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
@@ -72,6 +74,18 @@ class RefusedWriteTest {
     assertThat(cluster.stream(WRITE, 300, 1)).allMatch(write -> write.tookMs < 25);
     assertThat(cluster.finish(batch).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
     assertThat(leader.writes.stream().filter(RefusedWriteTest::isBatch).distinct()).hasSize(1);
+  }
+
+  @Test
+  void aRefusalForSpaceLeavesOnlyAnEarlierAttemptInDoubt() {
+    Reply noSpace = Replies.unavailable("short").toBuilder().setCause(Cause.NO_SPACE).build();
+    leader.script = request -> noSpace;
+    assertThat(cluster.call(BATCH).code()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    leader.script = request -> Replies.error(ErrorCode.OUTCOME_UNKNOWN, "");
+    ScriptedCluster.Result inDoubt = cluster.start(BATCH);
+    leader.script = request -> noSpace;
+    assertThat(cluster.finish(inDoubt).code()).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test
