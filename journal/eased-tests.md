@@ -120,3 +120,56 @@ The sweep of 4,000 seeds fails if it never reaches a listed rare path. `CONVERSI
 Letting a quarter of the seeds convert for up to 8 s (`longer-conversions.patch`) reached it in 2 seeds. That would have passed, but only by another throw of the same dice.
 We first excused that path, and added `CatchUpTest.aConversionThatTheLogOutrunsIsAbandonedForANewCopy`, which reaches it in every seed. A model-run second reader found that less strict: a story has no random faults, and none of the sweep's final checks.
 So the sweep requires every path again, and goes on for up to 8,000 further seeds, which must all pass, while one is unreached. The story stays. The next rarest path comes up in ten seeds.
+
+## At 0.7.0
+
+This is a model-labelled review of the tests that were still eased, or could fail by chance, in 0.6.0. One passing run on a crowded machine does not show that a test is steady.
+
+| Test | State |
+|---|---|
+| CI's fault runs | Their seed still follows from the commit. [The build that lost the log](bugs/build-loses-the-log-in-its-database.md), which failed one of them, is fixed |
+| `TwoHistoriesAmongSeedsTest` | [Fixed](bugs/namesake-hides-a-listeners-voter.md). We read the fix: a namesake loses its place and its turn at its first message, and `PeerNetworkTest` forces both orders. Only the last such process of each id is remembered, so a third history could still take turns with the second |
+| `SmallDiskTest` at full speed | Still eased, since [its bug](bugs/small-disk-at-full-speed.md) is open |
+| `SmallDiskTest`'s refusal | It failed by chance, when the lead moved under a batch, and the client rightly called the outcome unknown. Accepting that eased it: no test then demanded a plain refusal from the client. `RefusedWriteTest.aRefusalForSpaceLeavesOnlyAnEarlierAttemptInDoubt` now does, with no timing. The wait for a new key had the same race, and still demands a success |
+| `SmallNodeTest` | Not traced, and unchanged |
+| `ProxyTest`, `AddressesTest`, `SmallestListenerTest` | Their limits are unchanged. Each passed in a full run at a load of over 100 |
+| `ReadAllowanceTest` | Not restored. It follows [a chosen rule](review-of-the-read-path.md#could-the-voters-have-borne-the-reads), and its old limit would need the old product |
+| The conversion's case on one core | Not restored. With more cores the voter converts the store, and the listener's conversion, which the case is about, never begins |
+| The rig's undo | Not restored. The rig checks the file of `export --deleted`, and leaves moved locations to other tests |
+| `UpgradeTest`'s two minutes, and the repeats in `VoterChangesTest` and `TlsAccessTest.revoke` | Not restored, since the old forms failed on crowded cores. A first revocation that never confirms would still pass |
+| `OnCallTest` | Not restored. A handshake within the notice of 2 s depends on the machine's speed |
+| The simulator's excuse after a promotion | Unchanged. It applies only outside the assumptions |
+| `FirstCommitTest` | **It now skips itself.** Its seed tells another story, so no test shows [that open bug](bugs/first-entry-passes-for-a-backup.md). It needs a scripted one |
+| Exports, backups and undos against the writers' record, through an upgrade; a leader's death under the example store | Not written |
+| The independent cases | Their adaptations [have been reviewed](review-of-the-adapted-cases.md). Those that did not run on 0.6.0 were not all run now either |
+| Short versions in the simulator and the rig | Both write long ones, and now long histories. The rig still accepts a gap in the archive unless a node that stayed in service has the entry |
+| Six disabled tests in `HadoopContractTest` | Unchanged. Its comment says that plain S3A fails them too, which we did not run |
+
+### Long histories of versions
+
+In the rig, `VersionRaces` has two more racers and a key that it seldom prunes, which tends to 300 versions. The other keys get as many calls as before. A run of 60 s passed, and left that key with 83.
+
+Drawing long histories in every simulated run would have changed the story of every pinned seed. `LongHistoriesTest` adds a writer to runs of its own instead. Two pinned seeds gave the same trace before and after, byte for byte.
+Its 400 seeds pass, with histories of 126 versions on average and of up to 457. CI runs 40. The first tries failed in three seeds, and each showed a limit of the simulator, which had only met tiny stores:
+
+| Seed | What happened | Now |
+|---|---|---|
+| 60 | A listener was copying 142 KB at its set rate of 5 KB a second when the 30 s for healing ended | These runs copy 32 times as fast |
+| 247 | Copies of 41 KB in chunks of 122 bytes took seconds each, and eight were installed before the time ended | Their chunks have at least 2,000 bytes |
+| 61 | The last audit took one step of 1,000 rows, and called an unfinished audit a failure | It reads every row, in all runs |
+
+The time for healing and every checker are the same as in other runs.
+
+### Tests that changed with the fixes
+
+We read each hunk that removed or changed a line of a test. Apart from `SmallDiskTest`, none loosened a limit, and the last two below each try one thing less.
+
+| Test | Verdict |
+|---|---|
+| `StoreProofTest` | It lost the check that `status` lists an unproved mark, which can no longer be made at level 4. `MarksAtUpgradeTest` checks the text and the JSON on marks of the real 0.5.0, and that a proved mark leaves the client's list. Together they are as strict, though that test is a slow one |
+| `WallClockTest`, `WitnessedBillsTest` | The expected failure of a reader that compares every six seconds is gone, since a thread now compares each second. A seeded model and a mirror with commits of 7 s replace it |
+| `test_filesystem.py` | Stricter for a forbidden folder, which must now raise. Tests of the cache now switch it on, since the default changed |
+| `ForwardingTest`, `ProxyTest` | As exact, for a changed answer: some later pages get 503 where they got 403 |
+| `HttpBudgetTest` | As exact, for a changed answer: a caller without a credential loses its connection after its body |
+| `VersionsModelTest` | It pages by a version's rank, so it no longer tries a bare null id |
+| The rig's `Tour` | Slightly narrower before an upgrade, where it probes the changes of one bucket and not of all. Release 0.5.0 takes no `knownKinds` |

@@ -21,7 +21,7 @@ It was found while measuring which batches are too heavy.
 | **A value as long as a cut one is no marker** | Chosen. An import could give a marker metadata, so that is now refused |
 
 `VersionsModelTest` now draws locations on both sides of the cut, and fails without the fix. The stuck cluster started again with it, and its archive and views verified.
-The simulator and the rig still write only short versions.
+The simulator and the rig now write long versions too, and [long histories](eased-tests.md#long-histories-of-versions).
 
 ## Smaller findings
 

@@ -95,7 +95,10 @@ final class Progress {
         });
     for (Machine machine : cluster.inService()) {
       Violation.unless(
-          holds(machine, node -> node.namespace().startAudit().step(1000) == Audit.Verdict.MATCHES),
+          holds(
+              machine,
+              node ->
+                  node.namespace().startAudit().step(Integer.MAX_VALUE) == Audit.Verdict.MATCHES),
           "P6 one history",
           () -> machine.id() + " fails its audit");
     }

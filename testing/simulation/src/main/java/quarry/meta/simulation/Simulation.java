@@ -1,6 +1,7 @@
 package quarry.meta.simulation;
 
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.FormatLevel;
 import quarry.meta.protocol.wire.Reply;
@@ -22,6 +23,9 @@ import quarry.meta.simulation.world.World;
 
 /** One run: a random cluster under load and faults for some seconds, then healed. */
 public final class Simulation {
+  /** How a run differs from the plain one of its seed. {@code moreLoad} begins with the rest. */
+  record Variant(boolean changingVoters, UnaryOperator<Setup> setup, Consumer<Workload> moreLoad) {}
+
   private Simulation() {}
 
   /**
@@ -36,9 +40,13 @@ public final class Simulation {
 
   /** With {@code changingVoters}, the seed tells another story, in which voters come and go. */
   static World run(long seed, boolean changingVoters, @Nullable Consumer<String> trace) {
+    return run(seed, new Variant(changingVoters, setup -> setup, _ -> {}), trace);
+  }
+
+  static World run(long seed, Variant variant, @Nullable Consumer<String> trace) {
     World world = new World(seed, trace);
     try {
-      run(world, changingVoters);
+      run(world, variant);
       return world;
     } catch (Progress.Excused stopped) {
       return world;
@@ -48,8 +56,8 @@ public final class Simulation {
     }
   }
 
-  private static void run(World world, boolean changingVoters) {
-    Setup setup = Setup.random(world.dice());
+  private static void run(World world, Variant variant) {
+    Setup setup = variant.setup.apply(Setup.random(world.dice()));
     world.trace(setup.toString());
     Cluster cluster =
         new Cluster(
@@ -63,16 +71,16 @@ public final class Simulation {
       cluster.makeConfigurationsReadOnly();
     }
     try {
-      run(world, cluster, changingVoters);
+      run(world, cluster, variant);
     } finally {
       cluster.close();
     }
   }
 
-  private static void run(World world, Cluster cluster, boolean changingVoters) {
+  private static void run(World world, Cluster cluster, Variant variant) {
     Dice dice = world.dice();
     Nemesis nemesis = new Nemesis(cluster);
-    if (changingVoters) {
+    if (variant.changingVoters) {
       nemesis.favourChangesOfVoters();
     }
     SimClient client = dice.chance(0.4) ? new SimClient(cluster) : null;
@@ -95,6 +103,7 @@ public final class Simulation {
       crowd.start();
     }
     workload.start();
+    variant.moreLoad.accept(workload);
     if (cluster.routesByRange()) {
       workload.readSteadily(new SimClient(cluster));
       world.runFor(dice.around(2 * World.SECONDS));

@@ -35,9 +35,13 @@ import quarry.meta.faults.history.Recorder;
 final class VersionRaces implements Actor {
   static final Duration PERIOD = Duration.ofMillis(200);
 
-  private static final int RACERS = 4;
+  private static final int RACERS = 6;
   private static final int CALLS_PER_RACER = 4;
   private static final int KEYS = 3;
+
+  /** It gets a third of the calls, and is pruned so little that it keeps some 300 versions. */
+  private static final String LONG_KEY = "long";
+
   private static final String NOTE = "note";
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -81,7 +85,7 @@ final class VersionRaces implements Actor {
   }
 
   private void write(RandomGenerator random) {
-    String key = "k" + random.nextInt(KEYS);
+    String key = random.nextInt(3) == 0 ? LONG_KEY : "k" + random.nextInt(KEYS);
     if (random.nextInt(4) == 0) {
       prune(key, random);
       return;
@@ -106,7 +110,7 @@ final class VersionRaces implements Actor {
   private void prune(String key, RandomGenerator random) {
     List<List<String>> names =
         session.versions().list(ListQuery.of(bucket).prefix(key)).versions().stream()
-            .filter(_ -> random.nextInt(3) == 0)
+            .filter(_ -> random.nextInt(key.equals(LONG_KEY) ? 100 : 3) == 0)
             .map(VersionRaces::nameOf)
             .toList();
     if (!names.isEmpty()) {
@@ -123,7 +127,7 @@ final class VersionRaces implements Actor {
     try (Snapshot snapshot = session.snapshot()) {
       snapshot
           .versions()
-          .listAll(ListQuery.of(bucket).maxKeys(7).fullRecords())
+          .listAll(ListQuery.of(bucket).maxKeys(Math.max(7, made.size() / 8)).fullRecords())
           .forEach(page -> versions.addAll(page.versions()));
       List<ObjectVersion> objects =
           versions.stream().filter(version -> !version.isDeleteMarker()).toList();

@@ -115,7 +115,7 @@ public final class History {
           && uploads.in(bucket).findAny().isEmpty();
     }
 
-    BucketConfig config(String bucket) {
+    public BucketConfig config(String bucket) {
       return configs.getOrDefault(bucket, BucketConfig.getDefaultInstance());
     }
 

@@ -371,13 +371,36 @@ public final class Requests {
               .setVersionId(id)
               .setTo(bytes(key.startsWith(bytes("copy")) ? "copy2" : "copy1"));
       case 9, 10 -> onUpload(write, objects);
-      default -> {
-        Put.Builder put = put(bytes("blob"), false).toBuilder();
-        put.getRecordBuilder().setLocation(bytes("at-" + put.getRecord().getEtag() + padding()));
-        write.setPut(put);
-      }
+      default -> write.setPut(newVersion());
     }
     return write;
+  }
+
+  /** Adds a version to the versioned bucket's busiest key, or prepares for that. Needs level 4. */
+  Request longerHistory(History history) {
+    History.Contents objects = history.contentsAt(history.lastIndex());
+    Write.Builder write = Write.newBuilder().setBucket(VERSIONED_BUCKET);
+    if (!objects.buckets().contains(VERSIONED_BUCKET)) {
+      write = onVersions(objects);
+    } else if (objects.config(VERSIONED_BUCKET).getVersioning() != Versioning.VERSIONING_ENABLED) {
+      write.getUpdateBucketBuilder().setVersioning(Versioning.VERSIONING_ENABLED);
+    } else {
+      write.setPut(newVersion());
+    }
+    return request(withBirthToken(write, history).setObjectModel(true));
+  }
+
+  static int lengthOfHistory(History history) {
+    return history
+        .contentsAt(history.lastIndex())
+        .versionsOf(VERSIONED_BUCKET, bytes("blob"))
+        .size();
+  }
+
+  private Put.Builder newVersion() {
+    Put.Builder put = put(bytes("blob"), false).toBuilder();
+    put.getRecordBuilder().setLocation(bytes("at-" + put.getRecord().getEtag() + padding()));
+    return put;
   }
 
   /** Replicas cut old values before they apply them, so versions lie on both sides of that cut. */

@@ -1,7 +1,9 @@
 package quarry.meta.simulation.load;
 
 import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -46,6 +48,23 @@ public final class Workload {
     repeat(
         30 * World.MILLIS,
         () -> through.send(requests.stat(), World.SECONDS, this::advanceSession));
+  }
+
+  /** Also adds versions to one key, until it has this many. Returns the most that it has had. */
+  public IntSupplier lengthenAHistory(int versions) {
+    LongAccumulator longest = new LongAccumulator(Math::max, 0);
+    repeat(
+        10 * World.MILLIS,
+        () -> {
+          History history = cluster.checkers().history();
+          int length = Requests.lengthOfHistory(history);
+          longest.accumulate(length);
+          List<Node> leaders = cluster.leaders();
+          if (length < versions && history.isAtFourthLevel() && !leaders.isEmpty()) {
+            writeAt(dice.pick(leaders), requests.longerHistory(history), this::afterWrite);
+          }
+        });
+    return longest::intValue;
   }
 
   /** Sends some of the writes this way from now on. */
