@@ -210,7 +210,8 @@ class Run:
             self.note("go forward again")
         self.roll(options.quarry, with_faults, "ledgerview")
         cluster.launcher = options.quarry
-        self.note(cluster.cli("upgrade").strip())
+        # The old client still follows the changes, and no bucket here has versions.
+        self.note(cluster.cli("upgrade", "--refuse-old-callers").strip())
         # After 0.3.0 no uploads follow, since they would rightly stop its client's change stream.
         self.start_proxy()
 

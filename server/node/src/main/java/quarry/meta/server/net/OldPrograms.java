@@ -41,6 +41,10 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
       "uses the client of release 0.5.0 to make buckets that are marked complete, which is refused"
           + " at format level 4; upgrade it once it keeps docs/guides/object-store.md";
 
+  private static final String OLD_READER =
+      "follows the changes with the client of release 0.5.0, as an old mirror or archiver does. At"
+          + " format level 4 any writer can stop it by enabling versioning; upgrade it";
+
   /**
    * Guards the requests of a connection whose Hello fails {@link Release#isSupported}.
    *
@@ -66,8 +70,9 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
 
   /**
    * Guards the requests of a program that predates level 4. It notes that in each one that could
-   * show old versions, and refuses the program's import and its marks from that level on. A program
-   * of 0.6.0 is only kept from sums that it cannot read.
+   * show old versions, and refuses the program's import and its marks from that level on. {@code
+   * upgrade} names it if it follows the changes. A program of 0.6.0 is only kept from sums that it
+   * cannot read.
    */
   RequestHandler marking(Hello hello, String host, RequestHandler requests) {
     if (hello.getNewestLevel() >= FormatLevel.FOURTH) {
@@ -81,6 +86,9 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
       if (request.getWrite().getCreateBucket().getInitial().getComplete()
           && refuses(call, host, OLD_MARK, true)) {
         return;
+      }
+      if (request.hasReadChanges()) {
+        note(call, host, OLD_READER);
       }
       if (request.getWrite().getReturnPrevious()
           || request.hasScan()
@@ -115,10 +123,14 @@ record OldPrograms(IntSupplier requiredLevel, OutdatedCallers seen) {
     }
   }
 
-  /** Notes the caller for {@code upgrade}, and returns whether it has ended the call. */
-  private boolean refuses(Call call, String host, String reason, boolean isServedAtThirdLevel) {
+  private void note(Call call, String host, String reason) {
     String caller = call.request().getCaller();
     seen.note((caller.isEmpty() ? "A program" : caller) + " at " + host, reason);
+  }
+
+  /** Notes the caller for {@code upgrade}, and returns whether it has ended the call. */
+  private boolean refuses(Call call, String host, String reason, boolean isServedAtThirdLevel) {
+    note(call, host, reason);
     if (isServedAtThirdLevel && requiredLevel.getAsInt() < FormatLevel.FOURTH) {
       return false;
     }
