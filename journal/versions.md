@@ -34,7 +34,7 @@ A caller that deletes what it lists would then skip it, and never empty the buck
 - **A retry must get the same id**, and is answered from the logged outcome alone. Three high bits of its number say what the reply needs, so no stored form of an outcome changed.
 - **An SDK's ambiguous attempt** is applied only if it restamps objects. A new version adds a row, so it gets 504 by the old rule.
 - **A rename** is a copy and a delete. Moving the version would take it out of the source's history, and refusing renames would stop a store that commits by one.
-- **Markers count as nothing**, so that a delete passes every quota. The price is that no quota limits them.
+- **Markers count as nothing**, so that a delete passes every quota. [They have a limit of their own](bugs/markers-pass-a-quota.md).
 
 ## Older programs
 

@@ -47,11 +47,15 @@ final class VersionModel {
   Versioning versioning = Versioning.UNVERSIONED;
   private long quotaObjects = Limits.NO_QUOTA;
 
+  /** The markers that were added under a quota, less all that were removed since. */
+  private long countedMarkers;
+
   VersionModel copy() {
     VersionModel copy = new VersionModel();
     keys.forEach((key, versions) -> copy.keys.put(key, new ArrayList<>(versions)));
     copy.versioning = versioning;
     copy.quotaObjects = quotaObjects;
+    copy.countedMarkers = countedMarkers;
     return copy;
   }
 
@@ -67,8 +71,12 @@ final class VersionModel {
     long id = versioning == Versioning.VERSIONING_ENABLED ? number : 0;
     VersionModel trial = copy();
     boolean makesVersion = false;
+    boolean touchesCurrent = false;
     for (BatchOp op : Writes.operations(write)) {
+      Version current = trial.find(Writes.target(op), null);
       ErrorCode error = trial.apply(op, id);
+      // Every write to a current object makes another instance of it.
+      touchesCurrent |= !isSame(current, trial.find(Writes.target(op), null));
       if (error != ErrorCode.OK) {
         return Answer.of(error);
       }
@@ -78,6 +86,14 @@ final class VersionModel {
         && trial.objects().count() > Math.max(quotaObjects, objects().count())) {
       return Answer.of(ErrorCode.ACCESS_DENIED);
     }
+    long counted = Math.max(0, countedMarkers + trial.markers() - markers());
+    if (quotaObjects != Limits.NO_QUOTA
+        && counted > quotaObjects
+        && trial.markers() > markers()
+        && !touchesCurrent) {
+      return Answer.of(ErrorCode.ACCESS_DENIED);
+    }
+    countedMarkers = quotaObjects != Limits.NO_QUOTA || countedMarkers > 0 ? counted : 0;
     Delete delete = write.getDelete();
     Version named = delete.hasVersionId() ? find(delete.getKey(), delete.getVersionId()) : null;
     keys.clear();
@@ -92,6 +108,15 @@ final class VersionModel {
   /** Every version but the markers. */
   Stream<Version> objects() {
     return keys.values().stream().flatMap(List::stream).filter(version -> !version.isMarker());
+  }
+
+  private long markers() {
+    return keys.values().stream().flatMap(List::stream).filter(Version::isMarker).count();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static boolean isSame(@Nullable Version one, @Nullable Version other) {
+    return one == other;
   }
 
   /** With no id, finds the current object. */

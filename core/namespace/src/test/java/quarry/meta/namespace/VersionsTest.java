@@ -247,13 +247,47 @@ class VersionsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/versions.md", withExceptions = AssertionError.class)
   void aQuotaOfObjectsLimitsMarkersOfKeysThatNeverExisted() {
     ok(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setQuotaObjects(1)));
 
     IntStream.range(0, 10).forEach(i -> node.write(delete("missing" + i)));
 
     assertThat(listed()).hasSizeLessThanOrEqualTo(2);
+  }
+
+  @Test
+  void markersThatOutliveTheirObjectsStopPutsUnderAnyLeaderButNoDeleteThatHides() {
+    ok(Requests.write().setUpdateBucket(UpdateBucket.newBuilder().setQuotaObjects(2)));
+    long marker = 0;
+    for (int i = 0; i < 1005; i++) {
+      long id = ok(put("gone" + i, "e")).getVersionId();
+      marker = ok(delete("gone" + i)).getVersionId();
+      ok(deleteVersion("gone" + i, id));
+    }
+    node.flushAndRestart();
+
+    assertThat(node.write(put("new", "e")).getCause()).isEqualTo(Cause.QUOTA_EXCEEDED);
+    long hiding = ok(delete("k")).getVersionId();
+    ok(deleteVersion("k", hiding));
+    ok(deleteVersion("gone1004", marker));
+    ok(put("new", "e"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/markers-pass-a-quota.md",
+      withExceptions = AssertionError.class)
+  void aQuotaOfObjectsLimitsAMigrationsTombstones() {
+    Write.Builder create = Requests.createBucket().setBucket("plain");
+    create.getCreateBucketBuilder().getInitialBuilder().setQuotaObjects(1);
+    ok(create);
+    Write.Builder begin = Requests.write().setBucket("plain");
+    begin.getBeginMigrationBuilder();
+    node.write(begin);
+
+    assertThat(IntStream.range(0, 3))
+        .map(round -> node.write(batch(i -> delete(round + "/" + i)).setBucket("plain")).getCause())
+        .contains(Cause.QUOTA_EXCEEDED);
   }
 
   @Test

@@ -59,7 +59,7 @@ public enum RowKind {
   COMPLETE_MARK('u', Owner.BUCKET, RowCodec.OPAQUE),
   /** A bucket's id, and its totals as last logged. A load from a backup works them out again. */
   BUCKET_USAGE('v', Owner.BUCKET, RowCodec.OPAQUE),
-  /** How much is known of a bucket's deletes. */
+  /** How much is known of a bucket's deletes, and after that row how many markers it has. */
   DELETE_TRACKING('w', Owner.BUCKET, RowCodec.OPAQUE),
   /** A deleted key that an import must not bring back. */
   TOMBSTONE('x', Owner.BUCKET, RowCodec.OPAQUE),

@@ -21,7 +21,7 @@ import quarry.meta.protocol.wire.Change;
  * See journal/versions.md.
  */
 public final class VersionRows {
-  /** A marker counts as nothing, so that no quota refuses a delete. */
+  /** A marker counts as nothing in totals and bills. */
   static final class Codec implements RowCodec.Streamed, RowCodec.Counted, RowCodec.Holder {
     @Override
     public long versionInKey(byte[] key) {
@@ -109,6 +109,26 @@ public final class VersionRows {
 
   public static byte[] mark() {
     return new byte[] {1};
+  }
+
+  /**
+   * Returns the row that counts a bucket's markers for its quota. It lies just after the bucket's
+   * tracking of deletes, where release 0.6.0 stores it unread, and backups leave it out.
+   */
+  public static RowKey markerCountKey(ByteString bucket) {
+    return new RowKey(RowKind.DELETE_TRACKING.key(bucket, ByteString.EMPTY));
+  }
+
+  public static boolean isMarkerCount(RowKey row) {
+    return row.kind() == RowKind.DELETE_TRACKING && row.bytes()[row.bytes().length - 1] == 0;
+  }
+
+  public static byte[] encodeMarkerCount(long count) {
+    return new ByteWriter(Long.BYTES).varint(count).toArray();
+  }
+
+  public static long decodeMarkerCount(byte @Nullable [] value) {
+    return value == null ? 0 : new ByteReader(value).varint();
   }
 
   /** Finds a version among the given rows, or returns null. */

@@ -24,6 +24,10 @@ final class BucketAccount {
   BucketUsage usage;
   long quotaBytes = Limits.NO_QUOTA;
   long quotaObjects = Limits.NO_QUOTA;
+
+  /** The delete markers that count against the quota of objects. See {@link MarkerQuota}. */
+  long markers;
+
   boolean countsBlobs;
   Versioning versioning = Versioning.UNVERSIONED;
 
@@ -49,6 +53,10 @@ final class BucketAccount {
 
   boolean hasQuota() {
     return quotaBytes != Limits.NO_QUOTA || quotaObjects != Limits.NO_QUOTA;
+  }
+
+  boolean countsMarkers() {
+    return versioning != Versioning.UNVERSIONED && (quotaObjects != Limits.NO_QUOTA || markers > 0);
   }
 
   /** Only a figure that grows is held to its quota. */

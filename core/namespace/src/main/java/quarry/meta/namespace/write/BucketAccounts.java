@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -19,6 +20,7 @@ import quarry.meta.namespace.codec.PartRows;
 import quarry.meta.namespace.codec.RowCodec;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
+import quarry.meta.namespace.codec.VersionRows;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.protocol.wire.Versioning;
 
@@ -56,10 +58,12 @@ final class BucketAccounts {
 
   /**
    * Reads the accounts that a write's changes need, and returns whether their quotas allow them.
-   * The rows that its entry must log for them are added to the footprint.
+   * The rows that its entry must log for them are added to the footprint, and new counts of markers
+   * to the changes.
    */
   boolean admit(List<Effect> changes, Transaction txn, Footprint footprint) {
     Map<BucketAccount, Amount> limited = null;
+    Map<BucketAccount, MarkerQuota> marked = null;
     BucketAccount previous = null;
     for (int i = 0; i < changes.size(); i++) {
       Effect change = changes.get(i);
@@ -76,6 +80,10 @@ final class BucketAccounts {
         if (account.isMarked) {
           footprint.noteSharing();
         }
+        if (account.countsMarkers()) {
+          marked = marked == null ? new LinkedHashMap<>() : marked;
+          marked.computeIfAbsent(account, _ -> new MarkerQuota()).add(codec, change);
+        }
         if (account.hasQuota()) {
           limited = limited == null ? new HashMap<>() : limited;
           limited
@@ -87,8 +95,25 @@ final class BucketAccounts {
         footprint.noteSharing();
       }
     }
-    return limited == null
-        || limited.entrySet().stream().allMatch(each -> each.getKey().admits(each.getValue()));
+    return (limited == null
+            || limited.entrySet().stream().allMatch(each -> each.getKey().admits(each.getValue())))
+        && (marked == null || admitMarkers(marked, txn));
+  }
+
+  private static boolean admitMarkers(Map<BucketAccount, MarkerQuota> marked, Transaction txn) {
+    marked.forEach(
+        (account, change) -> {
+          long count = change.countAfter(account);
+          if (count != account.markers) {
+            RowKey row = VersionRows.markerCountKey(account.name);
+            if (count == 0) {
+              txn.delete(row);
+            } else {
+              txn.put(row, VersionRows.encodeMarkerCount(count));
+            }
+          }
+        });
+    return marked.entrySet().stream().allMatch(each -> each.getValue().isAdmittedBy(each.getKey()));
   }
 
   /** See {@link Transaction#versioning}. Every change of an object needs the account anyway. */
@@ -128,6 +153,8 @@ final class BucketAccounts {
         || kind == RowKind.OBJECT_MODEL_MARK
         || kind == RowKind.BUCKET_USAGE) {
       onBucketChanged(Keys.bucketOf(effect.key().bytes()), kind, effect.after());
+    } else if (VersionRows.isMarkerCount(effect.key())) {
+      of(effect.key()).markers = VersionRows.decodeMarkerCount(effect.after());
     }
   }
 
@@ -204,12 +231,14 @@ final class BucketAccounts {
                     Stream.of(
                         BucketUsage.key(bucket),
                         BucketConfigs.key(bucket),
-                        BlobRows.markKey(bucket)))
+                        BlobRows.markKey(bucket),
+                        VersionRows.markerCountKey(bucket)))
             .toList());
     for (ByteString bucket : missing) {
       BucketAccount account = new BucketAccount(bucket, usage(bucket, txn));
       account.configure(before(changes, BucketConfigs.key(bucket), txn));
       account.isMarked = before(changes, BlobRows.markKey(bucket), txn) != null;
+      account.markers = VersionRows.decodeMarkerCount(txn.get(VersionRows.markerCountKey(bucket)));
       accounts.put(bucket, account);
     }
   }

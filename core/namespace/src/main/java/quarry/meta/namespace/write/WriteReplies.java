@@ -75,7 +75,8 @@ public final class WriteReplies {
       case NO_SUCH_UPLOAD -> "the key has no open upload with this id";
       case INVALID_PART -> "the upload lacks one of these parts, or has it with another etag";
       case PRECONDITION_FAILED -> "the condition does not hold";
-      case ACCESS_DENIED -> "the write would take a bucket past its quota";
+      case ACCESS_DENIED ->
+          "the write would take a bucket past its quota, or past the delete markers that it allows";
       case INVALID_ARGUMENT ->
           "the batch's keys and its old and new records come to more than %d MiB; split it up"
               .formatted(Limits.WRITE_WEIGHT >> 20);
