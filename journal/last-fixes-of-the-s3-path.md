@@ -28,7 +28,7 @@ A tenant's `close-pin` of another's pin now does nothing, and succeeds as it doe
 | Compare the bucket's id in the pin and now | Each page of a scan would compare all of the tenant's buckets |
 | **Remember the last 1,024 deletions, in memory** | Kept. A tenant gets `PinLost` from another's pin if the read may touch one, or if one since the pin has been forgotten |
 
-A tenant's own pin needs no check, since a credential's names never change. The change stream still goes by name, so the heir of a name can read the earlier bucket's changes while a log holds them.
+A tenant's own pin needs no check, since a credential's names never change. This was later [replaced by binding a tenant to its own pins](bugs/pin-shows-a-former-tenants-keys.md).
 
 ## The proxy beside 0.5.0
 

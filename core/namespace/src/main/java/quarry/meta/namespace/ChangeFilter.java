@@ -82,6 +82,10 @@ public final class ChangeFilter {
     return patterns.isEmpty() && !namesBucket();
   }
 
+  List<String> patterns() {
+    return patterns;
+  }
+
   boolean knowsObjectModel() {
     return objectModel;
   }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.ByteWriter;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
@@ -52,6 +53,14 @@ public final class Changes {
     }
   }
 
+  /** Can end a reader's stream at an entry. */
+  public interface Guard {
+    Guard NONE = (_, _) -> null;
+
+    /** Returns null if the reader may get the entry. */
+    @Nullable Reply refusalOf(long index, Payload payload);
+  }
+
   private static final int HASH_TAG =
       ChangeEntry.HASH_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_FIXED64;
 
@@ -61,8 +70,14 @@ public final class Changes {
 
   private final ChangeFilter filter;
   private final boolean fullEntries;
+  private final Guard guard;
 
   public Changes(int expectedBytes, ChangeFilter filter, boolean fullEntries) {
+    this(expectedBytes, filter, fullEntries, Guard.NONE);
+  }
+
+  public Changes(int expectedBytes, ChangeFilter filter, boolean fullEntries, Guard guard) {
+    this.guard = guard;
     // The count, the digest and the settings are about every bucket.
     this.fullEntries = fullEntries && filter.passesEverything();
     this.filter = filter;
@@ -85,6 +100,10 @@ public final class Changes {
 
   /** The same, for an entry that is already decoded. */
   public void add(long index, long hash, Payload payload) {
+    Reply refusal = guard.refusalOf(index, payload);
+    if (refusal != null) {
+      throw new Refusal(refusal);
+    }
     if (!filter.knowsObjectModel()) {
       refuseShares(payload);
     }

@@ -113,22 +113,18 @@ class LimitedReadsTest {
   }
 
   @Test
-  void aDeletedBucketStaysHiddenInAnothersPinHoweverManyAreDeletedAfterIt() {
-    Request open = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance()).build();
-    long pin = Requests.body(node.read(open), Pin.parser()).getPinId();
-    Request.Builder scan = Request.newBuilder().setScan(Scan.newBuilder().setPinId(pin));
-    Request byTenant = scan.clone().addCallerBuckets("abc").setCallerKeyId("tenant").build();
-    node.write(Requests.delete("k").setBucket("abc"));
-    assertThat(node.read(byTenant).getError()).isEqualTo(ErrorCode.OK);
+  void aTenantReadsOnlyThroughItsOwnPinEvenBeforeTheNodeAppliesADeletion() {
+    Request.Builder open = Request.newBuilder().setOpenPin(OpenPin.getDefaultInstance());
+    Request.Builder tenant = Request.newBuilder().addCallerBuckets("abc").setCallerKeyId("tenant");
+    long pin =
+        Requests.body(node.read(open.mergeFrom(tenant.build()).build()), Pin.parser()).getPinId();
+    Scan scan = Scan.newBuilder().setPinId(pin).build();
 
-    node.write(Requests.deleteBucket().setBucket("abc"));
-    for (int i = 0; i < 1100; i++) {
-      assertThat(node.read(byTenant).getError()).isEqualTo(ErrorCode.PIN_LOST);
-      node.write(Requests.createBucket().setBucket("other"));
-      node.write(Requests.deleteBucket().setBucket("other"));
-    }
-
-    assertThat(node.read(scan.build()).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(node.read(tenant.setScan(scan).build()).getError()).isEqualTo(ErrorCode.OK);
+    assertThat(node.read(tenant.setCallerKeyId("heir").build()).getError())
+        .isEqualTo(ErrorCode.PIN_LOST);
+    assertThat(node.read(Request.newBuilder().setScan(scan).build()).getError())
+        .isEqualTo(ErrorCode.OK);
   }
 
   private long takeAll(Request.Builder open, String keyId) {

@@ -18,6 +18,7 @@ import quarry.meta.consensus.history.Lineage;
 import quarry.meta.consensus.history.Lineage.Verdict;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.namespace.ChangeFilter;
+import quarry.meta.namespace.FormerBuckets;
 import quarry.meta.protocol.LogPosition;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.call.FairQueue;
@@ -64,6 +65,7 @@ public final class ChangeFeed {
   private final Log log;
   private final ReadGate gate;
   private final Supplier<Directory> everyNode;
+  private final FormerBuckets formerBuckets;
   private final ChangePageBuilder builder;
   private final QuietReaders quiet;
 
@@ -107,6 +109,7 @@ public final class ChangeFeed {
       Log log,
       ReadGate gate,
       Supplier<Directory> everyNode,
+      FormerBuckets formerBuckets,
       int maxPages,
       long maxEntryBytes) {
     this.maxPages = maxPages;
@@ -116,8 +119,9 @@ public final class ChangeFeed {
     this.log = log;
     this.gate = gate;
     this.everyNode = everyNode;
+    this.formerBuckets = formerBuckets;
     DecodedEntries decoded = new DecodedEntries(Math.min(MAX_DECODED_BYTES, maxEntryBytes / 4));
-    this.builder = new ChangePageBuilder(clusterId, gate, decoded, maxEntryBytes);
+    this.builder = new ChangePageBuilder(clusterId, gate, decoded, formerBuckets, maxEntryBytes);
     this.quiet = new QuietReaders(log, core, decoders, decoded, this::onReleased);
     this.latenessCheckedNanos = clock.nanos();
   }
@@ -135,6 +139,7 @@ public final class ChangeFeed {
       done.accept(OVERLOADED);
       return;
     }
+    noteCaller(whole);
     long waitMs = Math.min(Integer.toUnsignedLong(request.getWaitMs()), MAX_WAIT_MS);
     ChangePoll poll =
         new ChangePoll(
@@ -152,7 +157,8 @@ public final class ChangeFeed {
   }
 
   /** Adds to a new pin's reply the cursor at which the stream takes over. From any thread. */
-  void addCursor(Reply opened, Consumer<Reply> done) {
+  void addCursor(Request request, Reply opened, Consumer<Reply> done) {
+    noteCaller(request);
     core.execute(
         () -> {
           long index = opened.getIndex();
@@ -187,6 +193,18 @@ public final class ChangeFeed {
       latenessCheckedNanos = now;
       ready.removeIf(poll -> refuseIfLate(poll, now));
       readyForDisk.removeIf(poll -> refuseIfLate(poll, now));
+    }
+  }
+
+  /** The sooner a tenant is known, the fewer of its own deleted buckets end its stream. */
+  private void noteCaller(Request request) {
+    String keyId = request.getCallerKeyId();
+    if (formerBuckets.isNew(keyId, request.getCallerBucketsList())) {
+      try {
+        decoders.execute(() -> formerBuckets.note(keyId, request.getCallerBucketsList()));
+      } catch (RejectedExecutionException full) {
+        // Its next request or page notes it.
+      }
     }
   }
 
@@ -348,6 +366,9 @@ public final class ChangeFeed {
     LogCursor end = page.emptyUpTo();
     if (end != null && end.getIndex() == applied && poll.awaitsMatch(clock.nanos())) {
       startAgain(poll, end.getIndex(), end.getHash());
+    } else if (page.reply().getError() == ErrorCode.CURSOR_COMPACTED) {
+      // Another node may have known the tenant for longer.
+      core.execute(() -> poll.finish(withEveryNode(page.reply()).build()));
     } else {
       poll.finish(page.reply());
     }
@@ -372,15 +393,17 @@ public final class ChangeFeed {
   }
 
   private Reply compacted(ChangePoll poll) {
-    return Replies.error(
-            ErrorCode.CURSOR_COMPACTED,
-            "this node's log starts after index "
-                + log.coldBaseIndex()
-                + "; ask another node, or take a new snapshot")
-        .toBuilder()
-        .setBody(everyNode.get().toByteString())
+    String gone =
+        "this node's log starts after index "
+            + log.coldBaseIndex()
+            + "; ask another node, or take a new snapshot";
+    return withEveryNode(Replies.error(ErrorCode.CURSOR_COMPACTED, gone))
         .setLogResumesAfter(log.resumesAfter(poll.afterIndex()))
         .build();
+  }
+
+  private Reply.Builder withEveryNode(Reply refusal) {
+    return refusal.toBuilder().setBody(everyNode.get().toByteString());
   }
 
   /** Zero if the log does not hold the index. */

@@ -10,6 +10,7 @@ import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.history.Lineage;
 import quarry.meta.consensus.wire.Entry;
 import quarry.meta.namespace.Changes;
+import quarry.meta.namespace.FormerBuckets;
 import quarry.meta.namespace.codec.Payload;
 import quarry.meta.protocol.LogPosition;
 import quarry.meta.protocol.Replies;
@@ -33,9 +34,16 @@ final class ChangePageBuilder {
   private final String clusterId;
   private final ReadGate gate;
   private final DecodedEntries decoded;
+  private final FormerBuckets formerBuckets;
   private final long maxEntryBytes;
 
-  ChangePageBuilder(String clusterId, ReadGate gate, DecodedEntries decoded, long maxEntryBytes) {
+  ChangePageBuilder(
+      String clusterId,
+      ReadGate gate,
+      DecodedEntries decoded,
+      FormerBuckets formerBuckets,
+      long maxEntryBytes) {
+    this.formerBuckets = formerBuckets;
     this.clusterId = clusterId;
     this.gate = gate;
     this.decoded = decoded;
@@ -82,7 +90,8 @@ final class ChangePageBuilder {
         new Changes(
             poll.filter().passesEverything() ? Math.min(2 * loggedBytes, MAX_PAGE_BYTES) : 0,
             poll.filter(),
-            poll.request().getFullEntries());
+            poll.request().getFullEntries(),
+            formerBuckets.guard(poll.credential(), poll.filter()));
     Entry first = entries.getFirst();
     if (first.getKind() == Entry.Kind.DATA
         && changes.isLargerThan(maxEntryBytes, first.getPayload())) {

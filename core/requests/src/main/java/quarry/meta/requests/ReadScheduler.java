@@ -209,7 +209,7 @@ public final class ReadScheduler {
 
   private void addCursor(Reply pin, Call call) {
     if (pin.getError() == ErrorCode.OK) {
-      readers.changes().addCursor(pin, call::finish);
+      readers.changes().addCursor(call.request(), pin, call::finish);
     } else {
       call.finish(pin);
     }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import quarry.meta.consensus.check.HandGate;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.namespace.FormerBuckets;
 import quarry.meta.namespace.codec.Effect;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.Payload;
@@ -59,6 +60,7 @@ class FilteredChangesTest {
           log,
           replica.gate,
           Directory::getDefaultInstance,
+          new FormerBuckets(() -> null),
           1,
           1 << 16);
   private final List<Logged> logged = new ArrayList<>();

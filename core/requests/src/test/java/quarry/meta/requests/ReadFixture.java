@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import quarry.meta.consensus.check.HandGate;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.namespace.FormerBuckets;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.Directory;
@@ -47,6 +48,7 @@ abstract class ReadFixture {
         log,
         replica.gate,
         Directory::getDefaultInstance,
+        new FormerBuckets(() -> null),
         8,
         1 << 20);
   }

@@ -24,6 +24,7 @@ import quarry.meta.gateway.S3Api;
 import quarry.meta.gateway.forward.ForwardingConfig;
 import quarry.meta.gateway.forward.StoreClient;
 import quarry.meta.listenerstore.page.PagePool;
+import quarry.meta.namespace.FormerBuckets;
 import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.Seeds;
 import quarry.meta.protocol.budget.Budget;
@@ -119,6 +120,7 @@ final class FrontEnds {
             host.storage.log(),
             replica.gate(),
             discovery::everyNode,
+            new FormerBuckets(() -> host.state.namespace().reads().acquire()),
             new Sizing(config).changePages(),
             new Sizing(config).changeEntryBytes());
     loops = openParts.loops(ThreadPlacement.REQUEST_LOOPS, new Sizing(config).requestLoops());

@@ -24,7 +24,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.acceptance.RightsTable.Caller;
 import quarry.meta.acceptance.RightsTable.Row;
 import quarry.meta.client.BucketUpdate;
@@ -34,6 +33,7 @@ import quarry.meta.client.Cursor;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.QuarryException;
 import quarry.meta.client.Snapshot;
 import quarry.meta.client.Upload;
 import quarry.meta.protocol.wire.BucketPage;
@@ -258,9 +258,12 @@ class RightsTest {
   }
 
   @Test
-  void anothersPinShowsATenantNoMoreAndItsOwnTellsNothingOfTheWhole() throws Exception {
-    String pin = "{\"pin\": " + openPin("reader") + "}";
+  void anothersPinShowsATenantNothingAndItsOwnTellsNothingOfTheWhole() throws Exception {
+    String others = "{\"pin\": " + openPin("reader") + "}";
+    String pin = "{\"pin\": " + openPin("limited-reader") + "}";
     for (String operation : List.of("scan", "list-buckets")) {
+      assertThat(cluster.post(operation, others, cluster.token("limited-reader")).body())
+          .contains("PinLost");
       assertThat(cluster.post(operation, pin, cluster.token("limited-reader")).body())
           .contains(VISIBLE)
           .doesNotContain("hidden");
@@ -301,13 +304,13 @@ class RightsTest {
       admin.delete("handed-on", DeleteOp.of("secret"));
       admin.deleteBucket("handed-on");
       admin.createBucket("handed-on");
-      String later = "{\"pin\": " + openPin("former") + "}";
+      String later = "{\"pin\": " + openPin("heir") + "}";
 
       String heir = cluster.token("heir");
       assertThat(cluster.post("list", list, heir).body()).contains("PinLost");
       assertThat(cluster.post("scan", pin + "}", heir).body()).contains("PinLost");
       assertThat(cluster.post("list", pin + ", \"bucket\": \"shared\"}", heir).body())
-          .contains("of-shared");
+          .contains("PinLost");
       assertThat(cluster.post("scan", later, heir).body()).contains("of-shared");
       for (String rightful : List.of("former", "reader")) {
         assertThat(cluster.post("list", list, cluster.token(rightful)).body()).contains("secret");
@@ -317,7 +320,6 @@ class RightsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "docs/reference/known-issues.md", withExceptions = AssertionError.class)
   void norDoTheChanges() throws Exception {
     cluster.credentials("add", "later-heir", "--role=read", "--bucket=passed-on");
     try (QuarryClient admin = cluster.client("admin");
@@ -329,15 +331,27 @@ class RightsTest {
       admin.deleteBucket("passed-on");
       admin.createBucket("passed-on");
 
-      ChangeStream stream = heir.changesAfter(start);
-      List<ChangeEntry> seen = new ArrayList<>();
-      for (long end = admin.readIndex(); stream.cursor().index() < end; ) {
-        seen.addAll(stream.next(Duration.ofSeconds(1)));
-      }
-      admin.deleteBucket("passed-on");
+      assertThatThrownBy(() -> changesUpTo(admin.readIndex(), heir.changesAfter(start)))
+          .isInstanceOfSatisfying(
+              QuarryException.class,
+              e -> assertThat(e.code()).isEqualTo(ErrorCode.CURSOR_COMPACTED))
+          .hasMessageContaining("an earlier bucket named passed-on");
 
-      assertThat(seen.toString()).doesNotContain("secret");
+      // From now on the nodes know the heir, so its own deleted bucket leaves its stream whole.
+      ChangeStream own = heir.changesAfter(admin.cursor());
+      admin.put("passed-on", PutOp.of("the-heirs", 1, "e"));
+      admin.delete("passed-on", DeleteOp.of("the-heirs"));
+      admin.deleteBucket("passed-on");
+      assertThat(changesUpTo(admin.readIndex(), own)).contains("the-heirs", "BUCKET_DELETED");
     }
+  }
+
+  private static String changesUpTo(long end, ChangeStream stream) {
+    List<ChangeEntry> seen = new ArrayList<>();
+    while (stream.cursor().index() < end) {
+      seen.addAll(stream.next(Duration.ofSeconds(1)));
+    }
+    return seen.toString();
   }
 
   private String openPin(String credential) throws Exception {

@@ -59,6 +59,9 @@ final class LogSearch {
   /** The lowest that any node has told, or 0. */
   private long resumesAfter;
 
+  /** From a node that has the changes, and keeps them from this tenant. */
+  private @Nullable Reply withheld;
+
   LogSearch(Call call, Remotes remotes, Waits waits, long now) {
     this.call = call;
     this.remotes = remotes;
@@ -75,6 +78,7 @@ final class LogSearch {
   }
 
   void onLacking(String address, Reply reply) {
+    withheld = reply.getCause() == Cause.FORMER_BUCKET ? reply : withheld;
     long resumes = reply.getLogResumesAfter();
     if (resumes != 0 && (resumesAfter == 0 || resumes < resumesAfter)) {
       resumesAfter = resumes;
@@ -147,6 +151,9 @@ final class LogSearch {
   }
 
   Reply failure(long now) {
+    if (withheld != null) {
+      return withheld;
+    }
     ReadChanges asked = call.request.getReadChanges();
     String start =
         asked.hasSinceMs()

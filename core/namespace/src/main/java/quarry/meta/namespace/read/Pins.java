@@ -77,7 +77,6 @@ public final class Pins {
   private final Map<Long, Held> pins = new HashMap<>();
   private final Map<String, Integer> countsByOwner = new HashMap<>();
   private final PinCosts costs = new PinCosts();
-  private final DeletedBuckets deletedBuckets = new DeletedBuckets();
   private final LongSupplier nanoClock;
   private final LongSupplier random;
   private final int maxPins;
@@ -148,14 +147,12 @@ public final class Pins {
   }
 
   /**
-   * The same, for a caller. Rights go by a bucket's name, so a tenant may not read through
-   * another's pin what has been deleted since: the name may have been another tenant's then.
+   * The same, for a caller. A tenant reads only through its own pins, since in another's its names
+   * may be those of an earlier tenant's buckets.
    */
   synchronized @Nullable NamespaceView acquire(long id, Request read) {
     Held held = pins.get(id);
-    return held != null && held.isForeignTo(read) && deletedBuckets.mayShow(held.view.index(), read)
-        ? null
-        : acquire(id);
+    return held != null && held.isForeignTo(read) ? null : acquire(id);
   }
 
   /** A tenant releases only its own pins, and does not learn whether another's exists. */
@@ -212,11 +209,8 @@ public final class Pins {
   public synchronized void onApplied(List<Replacement> replacements) {
     replacedRows += replacements.size();
     for (Replacement replacement : replacements) {
-      byte table = replacement.key()[0];
-      if (table == Keys.OBJECT && !pins.isEmpty()) {
+      if (replacement.key()[0] == Keys.OBJECT && !pins.isEmpty()) {
         costs.onReplaced(replacement);
-      } else if (table == Keys.BUCKET && replacement.successorBytes() == 0) {
-        deletedBuckets.add(replacement.index(), Keys.bucketOf(replacement.key()).toStringUtf8());
       }
     }
   }

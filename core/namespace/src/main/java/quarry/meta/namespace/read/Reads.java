@@ -73,7 +73,7 @@ public final class Reads {
   }
 
   /** Returns the newest view, which the caller must close, or null once closed. */
-  @Nullable NamespaceView acquire() {
+  public @Nullable NamespaceView acquire() {
     return state.views().acquire();
   }
 

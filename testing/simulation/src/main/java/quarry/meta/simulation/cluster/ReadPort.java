@@ -6,6 +6,7 @@ import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.raft.Memberships;
 import quarry.meta.consensus.raft.RaftStatus;
 import quarry.meta.consensus.replica.Replica;
+import quarry.meta.namespace.FormerBuckets;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.PlainReads;
 import quarry.meta.protocol.call.Call;
@@ -58,6 +59,7 @@ public final class ReadPort {
             node.log(),
             gate,
             Directory::getDefaultInstance,
+            new FormerBuckets(() -> null),
             2,
             Limits.FRAME_BYTES);
     allowance = new ReadAllowance(MIN_READS_PER_SECOND, loop.nanos());

@@ -16,6 +16,7 @@ import quarry.meta.consensus.replica.ListenerReplica;
 import quarry.meta.consensus.replica.Replica;
 import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.consensus.wire.PeerMessage;
+import quarry.meta.namespace.FormerBuckets;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.call.Call;
@@ -145,6 +146,7 @@ final class ModelNode implements ReplicaEvents {
                     log,
                     replica.gate(),
                     Directory::getDefaultInstance,
+                    new FormerBuckets(() -> null),
                     1,
                     Limits.FRAME_BYTES)),
             new RequestCounters());
