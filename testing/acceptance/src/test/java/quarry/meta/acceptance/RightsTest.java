@@ -175,7 +175,11 @@ class RightsTest {
       for (String bucket : BOTH) {
         HttpResponse<String> response =
             cluster.post(row.jsonName(), row.jsonBody(bucket), cluster.token(caller.name()));
-        assertThat(response.statusCode()).as(row + response.body()).isIn(200, 403, 404, 409, 410);
+        // JSON cannot prove a mark, so even a caller with the right to set one is told that.
+        boolean needsProof = row.jsonBody(bucket).contains("\"complete\": true");
+        assertThat(response.statusCode())
+            .as(row + response.body())
+            .isIn(needsProof ? List.of(403, 412) : List.of(200, 403, 404, 409, 410));
         judge(holder, row, bucket, response.statusCode() == 403, response.body());
       }
     }
