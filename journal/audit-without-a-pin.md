@@ -13,13 +13,13 @@ When the cursor passes the last row, the sum must equal the digest that the lead
 - Writes that are applied while a step reads are kept, up to 1 MiB, and added if they lie in its range. If more arrive, only that step is read again, with half as many rows.
   At first the step kept its size. So an audit stood still, without a word, if about 10,000 keys changed during each step, as they can while a voter reads 10,000 rows from a busy disk. Steps now grow back by an eighth at a time.
 - The audit's thread has the lowest priority, so the two sides share no lock. Each replaces an immutable state by compare-and-set.
-- A wrong verdict would make every node drop its store. So each apply step also checks that its changes add up to the change in the logged digest. If they do not, the audit ends with no verdict.
+- A wrong verdict would make every node drop its store. So each apply step also checks that its changes add up to the change in the logged digest. If they do not, the audit starts again under a pin.
 
 The hard part was the digest of a replaced row. The log leaves out an old record's inline body, and replicas apply without reading.
 
 | Option | Verdict |
 |---|---|
-| The leader logs that digest, in 9 bytes, only for a record that had a body | Chosen. Below format level 4, removing such a record ends the audit with no verdict |
+| The leader logs that digest, in 9 bytes, only for a record that had a body | Chosen. Below format level 4, removing such a record [starts the audit again under a pin](bugs/audit-never-ends-below-level-4.md) |
 | The apply step reads the old row | A listener applies on the thread that answers read checks, which must not wait for the disk |
 | The audit reads it later, from a view that the apply step kept | With 100 such deletes a second and a starved audit, views pile up. Dropping them loses hours of work |
 | Give the payload's unexplained remainder to the side of the cursor that has all its possible inline records | Needs no new format, but by our estimate two such records on both sides share an entry several times a second at that rate |

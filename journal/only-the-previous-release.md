@@ -71,7 +71,7 @@ The refusal is `INVALID_ARGUMENT`, and says what to upgrade. It covers such a re
 
 ### Upgrading: node by node
 
-Until step 5, an audit ends without a verdict if an inline object is removed while it runs.
+Until step 5, an audit starts again under a pin if an inline object is removed while it runs.
 
 ### Upgrading: a stopped cluster
 

@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowKind;
 import quarry.meta.namespace.codec.RowScope;
 import quarry.meta.namespace.codec.Totals;
+import quarry.meta.namespace.read.Pins;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.state.RunningDigest;
@@ -21,8 +23,9 @@ import quarry.meta.namespace.store.StoreView;
 
 /**
  * Checks one replica against the log: reads every row of data into a {@link RunningDigest}, and
- * compares that with the digest that the leader logged. It holds no view between its steps. The
- * caller sets the pace. One thread at a time.
+ * compares that with the digest that the leader logged. It holds no view between its steps, unless
+ * the log lacks the digest of a replaced row, as it can below format level 4. Then it starts again
+ * under a pin. The caller sets the pace. One thread at a time.
  */
 public final class Audit implements AutoCloseable {
   /** How an audit stands. */
@@ -31,7 +34,7 @@ public final class Audit implements AutoCloseable {
     MATCHES,
     /** The replica must stop serving and fetch a fresh copy. */
     DIFFERS,
-    /** The namespace was closed, a later audit began, or the log lacked an old row's digest. */
+    /** The namespace was closed, a later audit began, or its pin was refused or lost. */
     UNCHECKED
   }
 
@@ -39,7 +42,12 @@ public final class Audit implements AutoCloseable {
   private static final int ROWS_PER_LOOKUP = 256;
 
   private final AppliedState state;
-  private final RunningDigest running;
+  private final Pins pins;
+  private RunningDigest running;
+
+  /** 0 while it has no pin. */
+  private long pinId;
+
   private long index;
   private long rows;
   private Verdict verdict = Verdict.RUNNING;
@@ -47,7 +55,8 @@ public final class Audit implements AutoCloseable {
   /** Halves whenever writes overtake a step, and grows slowly otherwise. */
   private long rowsInTime = Integer.MAX_VALUE;
 
-  Audit(AppliedState state) {
+  Audit(AppliedState state, Pins pins) {
+    this.pins = pins;
     this.state = state;
     this.running = state.startDigest();
   }
@@ -117,7 +126,10 @@ public final class Audit implements AutoCloseable {
   public Verdict step(int maxRows) {
     if (verdict == Verdict.RUNNING) {
       byte[] from = running.end();
-      try (NamespaceView view = state.views().acquire()) {
+      if (from == null && running.lacksOldDigest()) {
+        from = startAgainUnderPin();
+      }
+      try (NamespaceView view = pinId == 0 ? state.views().acquire() : pins.acquire(pinId)) {
         int most = (int) Math.min(maxRows, rowsInTime);
         verdict = view == null || from == null ? Verdict.UNCHECKED : read(view, from, most);
       }
@@ -131,6 +143,18 @@ public final class Audit implements AutoCloseable {
   @Override
   public void close() {
     running.finish();
+    pins.release(pinId);
+  }
+
+  /** Returns where to start, or null if it gets no pin. */
+  private byte @Nullable [] startAgainUnderPin() {
+    try (NamespaceView view = state.views().acquireLasting()) {
+      if (view == null || (pinId = pins.open(view, Pins.MAX_LEASE.toMillis())) == 0) {
+        return null;
+      }
+      running = new RunningDigest(view.position());
+      return running.end();
+    }
   }
 
   private static boolean isFoundByKey(NamespaceView view, StoreCursor row) {
@@ -168,7 +192,7 @@ public final class Audit implements AutoCloseable {
   private Verdict finish() {
     RunningDigest.Result result = running.finish();
     if (result == null) {
-      return Verdict.UNCHECKED;
+      return running.lacksOldDigest() ? Verdict.RUNNING : Verdict.UNCHECKED;
     }
     index = result.index();
     return result.matches() ? Verdict.MATCHES : Verdict.DIFFERS;

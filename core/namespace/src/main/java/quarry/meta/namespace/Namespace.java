@@ -202,7 +202,7 @@ public final class Namespace implements AutoCloseable {
 
   /** Starts an audit, and ends any other. */
   public Audit startAudit() {
-    return new Audit(state);
+    return new Audit(state, pins);
   }
 
   /**

@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.codec.RowScope;
 import quarry.meta.namespace.state.NamespaceView;
@@ -109,16 +110,29 @@ class AuditTest {
   }
 
   @Test
-  void belowLevel4ARemovedInlineBodyLeavesItUncheckedAndALongRecordDoesNot() {
+  void belowLevel4ItEndsThoughInlineBodiesAreReplacedAtEveryStep() {
+    node.formatLevel = FormatLevel.FOURTH - 1;
+
+    for (int seed = 0; seed < 20; seed++) {
+      assertThat(auditBesideWrites(new Random(seed))).isEqualTo(Audit.Verdict.MATCHES);
+    }
+  }
+
+  @Test
+  void belowLevel4ItFindsALostRowThoughAnInlineBodyIsRemoved() {
     node.formatLevel = FormatLevel.FOURTH - 1;
     node.write(put("body", 0, 10));
     node.write(put("long", 500, 0));
+    node.write(put("lost", 0, 0));
     Audit audit = node.namespace.startAudit();
 
     node.write(Requests.delete("long"));
     assertThat(audit.step(1)).isEqualTo(Audit.Verdict.RUNNING);
     node.write(Requests.delete("body"));
-    assertThat(audit.step(100)).isEqualTo(Audit.Verdict.UNCHECKED);
+    byte[] lost =
+        Keys.object(ByteString.copyFromUtf8(Requests.BUCKET), ByteString.copyFromUtf8("lost"));
+    node.store.write(List.of(new Row(lost, null)));
+    assertThat(audit.step(100)).isEqualTo(Audit.Verdict.DIFFERS);
   }
 
   @Test

@@ -43,8 +43,10 @@ public final class RunningDigest {
   /** Null once it is lost. */
   private final AtomicReference<@Nullable State> state;
 
-  /** Call it between two apply steps. */
-  RunningDigest(StorePosition at) {
+  private volatile boolean lacksOldDigest;
+
+  /** Call it between two apply steps, or with the position of a pin, which none will follow. */
+  public RunningDigest(StorePosition at) {
     this.state =
         new AtomicReference<>(
             new State(
@@ -55,6 +57,11 @@ public final class RunningDigest {
   public byte @Nullable [] end() {
     State now = state.get();
     return now == null ? null : now.end;
+  }
+
+  /** Whether it was lost because the log did not tell what a replaced row had added to it. */
+  public boolean lacksOldDigest() {
+    return lacksOldDigest;
   }
 
   /**
@@ -111,7 +118,7 @@ public final class RunningDigest {
     }
   }
 
-  private static @Nullable State next(State now, List<Change> changes, StorePosition after) {
+  private @Nullable State next(State now, List<Change> changes, StorePosition after) {
     long logged = now.logged;
     long bytes = CHANGE_OVERHEAD_BYTES;
     for (Change change : changes) {
@@ -120,6 +127,7 @@ public final class RunningDigest {
     }
     if (logged != after.totals().digest()) {
       // Below format level 4, the log does not tell the digest of a replaced inline body.
+      lacksOldDigest = true;
       return null;
     }
     long sum = now.sum + gainWithin(changes, RowScope.DATA.first(), now.end);

@@ -77,7 +77,7 @@ public final class Auditor implements AutoCloseable {
         unfinished.incrementAndGet();
         LOG.warn(
             "The audit ended without a verdict at index {}, after {} rows. Its store was replaced,"
-                + " or an inline object was removed below format level 4",
+                + " or it lost the pin that it needs below format level 4",
             audit.index(),
             audit.rowsRead());
       }
