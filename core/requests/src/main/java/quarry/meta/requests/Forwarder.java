@@ -79,7 +79,7 @@ public final class Forwarder implements RequestHandler {
    * A batch whose worst case would not fit waits until it has all the room for large replies.
    */
   private void reserveReply(Call call) {
-    long bytes = call.operation().replyBytes(call.request());
+    long bytes = call.replyBytes();
     if (bytes > Limits.FULL_RECORD_BYTES) {
       call.awaitRoom(this::forward);
       return;

@@ -6,6 +6,7 @@ import static quarry.meta.gateway.ScriptedNode.request;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.protocol.Limits;
+import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.ErrorCode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -181,6 +183,27 @@ class S3WriteTest extends S3Fixture {
                     + " {key:'<&\\r"
                     + "\\n"
                     + "'}}}}"));
+  }
+
+  @Test
+  void deleteObjectsPaysForItsOperationsAndItsReplyBeforeItIsSent() {
+    AtomicLong charged = new AtomicLong();
+    node.script(
+        _ -> {
+          charged.set(node.budget.usedBytes());
+          return Replies.ok(1);
+        });
+
+    DeleteObjectsResponse result =
+        deleteAll(
+            IntStream.range(0, 1000)
+                .mapToObj(i -> ObjectIdentifier.builder().key("&".repeat(20) + i).build())
+                .toList());
+
+    String length = result.sdkHttpResponse().firstMatchingHeader("Content-Length").orElseThrow();
+    assertThat(result.deleted()).hasSize(1000);
+    assertThat(node.replyBytes.getLast()).isGreaterThan(Long.parseLong(length));
+    assertThat(charged.get()).isGreaterThan(500_000);
   }
 
   @Test

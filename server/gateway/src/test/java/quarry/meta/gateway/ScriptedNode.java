@@ -43,6 +43,9 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
   /** Taken out of {@link #requests}: the time that each change had used up. */
   final List<Long> ageNanos = new CopyOnWriteArrayList<>();
 
+  /** The room that each call would have reserved for its reply. */
+  final List<Long> replyBytes = new CopyOnWriteArrayList<>();
+
   /** That of a small node. */
   final Budget budget = new Budget(BudgetLimits.of(256 << 20, 4096));
 
@@ -126,6 +129,7 @@ final class ScriptedNode implements RequestHandler, AutoCloseable {
     if (request.hasDecideBy()) {
       ageNanos.add(request.getDecideBy().getNanos());
     }
+    replyBytes.add(call.replyBytes());
     requests.add(request.toBuilder().clearDecideBy().clearIdempotency().clearPageForm().build());
     Reply reply = script.apply(request);
     if (requests.size() % 2 == 0) {

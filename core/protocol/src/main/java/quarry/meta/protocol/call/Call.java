@@ -145,6 +145,11 @@ public abstract class Call {
     return reads == null ? operation.work(request) : reads.work();
   }
 
+  /** The most that its reply may take, in the form that its caller gets. */
+  public long replyBytes() {
+    return operation.replyBytes(request);
+  }
+
   /** Tells callers apart. It is empty where there are no credentials. */
   public String credential() {
     return budget == null ? "" : budget.credential();
@@ -227,7 +232,7 @@ public abstract class Call {
    */
   public final void awaitRoom(Consumer<Call> next) {
     ConnectionBudget payer = budget;
-    long bytes = payer == null ? 0 : payer.reservationFor(operation.replyBytes(request));
+    long bytes = payer == null ? 0 : payer.reservationFor(replyBytes());
     if (isAbandoned()) {
       finish(ABANDONED);
     } else if (payer == null || bytes == 0) {

@@ -70,6 +70,7 @@ public final class Exchange implements Responder {
   private @Nullable Predicate<Response> interceptor;
   private boolean mayHaveWritten;
   private long charged;
+  private long expectedResponseBytes;
   private boolean endsConnection;
   private volatile boolean isCancelled;
 
@@ -155,6 +156,12 @@ public final class Exchange implements Responder {
     mayHaveWritten |= isChange;
     call.requireAuthorized(rights::objectionToAnswer);
     connection.handler.handle(call);
+  }
+
+  @Override
+  public void expect(long heldBytes, long responseBytes) {
+    charge(heldBytes);
+    expectedResponseBytes = responseBytes;
   }
 
   /** Responds with a write's outcome if there is room. If not, it must be told more briefly. */
@@ -346,6 +353,11 @@ public final class Exchange implements Responder {
     @Override
     public String credential() {
       return Objects.requireNonNullElse(rights.keyId(), "");
+    }
+
+    @Override
+    public long replyBytes() {
+      return Math.max(super.replyBytes(), expectedResponseBytes);
     }
 
     @Override

@@ -15,6 +15,15 @@ public interface Responder {
     call(request, then, _ -> false);
   }
 
+  /**
+   * Pays for a write before it is sent, since its outcome cannot be refused afterwards.
+   *
+   * @param heldBytes what the request has become, besides its text
+   * @param responseBytes the most that the response will take
+   * @throws Refusal if there is no room
+   */
+  default void expect(long heldBytes, long responseBytes) {}
+
   void respond(Response response);
 
   int maxResponseBytes();

@@ -1,5 +1,6 @@
 package quarry.meta.gateway.s3;
 
+import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.LinkedHashSet;
 import java.util.Locale;
@@ -10,6 +11,7 @@ import quarry.meta.gateway.http.Refusal;
 import quarry.meta.gateway.http.Response;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.VersionIds;
+import quarry.meta.protocol.budget.Costs;
 import quarry.meta.protocol.wire.WriteResult;
 
 /**
@@ -19,24 +21,44 @@ import quarry.meta.protocol.wire.WriteResult;
  * @param quiet whether the reply should leave them out
  */
 record DeleteList(Set<Entry> objects, boolean quiet) {
-  record Entry(String key, @Nullable Long versionId) {}
+  /** An entry, its delete and that one's operation, with their keys' and their lists' objects. */
+  private static final int PARTS_PER_OBJECT = 5;
+
+  /** The elements around a key, with a delete marker's id. */
+  private static final int MARKUP_BYTES = 160;
+
+  record Entry(ByteString key, @Nullable Long versionId) {}
 
   static DeleteList parse(byte[] body) {
     return XmlBody.parse(body, "Delete", DeleteList::read);
+  }
+
+  /** What it and its write take of the heap, besides the text of their keys. */
+  long heldBytes() {
+    return (long) objects.size() * PARTS_PER_OBJECT * Costs.PART_BYTES;
+  }
+
+  /** The most that the objects take of the response. */
+  long responseBytes() {
+    return quiet
+        ? 0
+        : objects.stream()
+            .mapToLong(object -> MARKUP_BYTES + XmlText.mostBytes(object.key()))
+            .sum();
   }
 
   /** Takes the result of the batch that had the entries without a version. */
   Response toResponse(WriteResult result) {
     Xml xml = Xml.result("DeleteResult");
     for (Entry object : quiet ? Set.<Entry>of() : objects) {
-      xml.markup("<Deleted>").element("Key", object.key());
+      xml.markup("<Deleted>").element("Key", object.key().toStringUtf8());
       if (object.versionId() != null) {
         xml.element("VersionId", VersionIds.format(object.versionId()));
       } else if (result.hasVersionId()) {
         xml.element("DeleteMarker", "true");
         xml.element("DeleteMarkerVersionId", VersionIds.format(result.getVersionId()));
       }
-      xml.markup("</Deleted>");
+      xml.markup("</Deleted>").endEntry(Integer.MAX_VALUE);
     }
     return xml.finish(HttpResponseStatus.OK);
   }
@@ -86,6 +108,6 @@ record DeleteList(Set<Entry> objects, boolean quiet) {
     if (key == null) {
       throw XmlBody.malformed("an <Object> has no <Key>");
     }
-    return new Entry(key, versionId);
+    return new Entry(ByteString.copyFromUtf8(key), versionId);
   }
 }

@@ -132,6 +132,11 @@ final class S3Call {
     };
   }
 
+  /** See {@link Responder#expect}. */
+  void expect(long heldBytes, long responseBytes) {
+    exchange.expect(heldBytes, responseBytes);
+  }
+
   /** See {@link Exchange#maxResponseBytes}. */
   int maxResponseBytes() {
     return exchange.maxResponseBytes();

@@ -122,15 +122,20 @@ final class S3Writes {
     return (id == null ? delete : delete.setVersionId(id)).build();
   }
 
+  void deleteObjects(byte[] body) {
+    DeleteList list = DeleteList.parse(body);
+    call.expect(list.heldBytes(), list.responseBytes());
+    deleteObjects(list);
+  }
+
   /**
    * One atomic batch, which is more than S3 promises. But a batch cannot name a key both with and
    * without a version, and the deletes without one then follow in a second.
    */
-  void deleteObjects(byte[] body) {
-    DeleteList list = DeleteList.parse(body);
+  private void deleteObjects(DeleteList list) {
     List<Delete> deletes =
         list.objects().stream()
-            .map(entry -> deleteOf(ByteString.copyFromUtf8(entry.key()), entry.versionId()))
+            .map(entry -> deleteOf(entry.key(), entry.versionId()))
             .distinct()
             .toList();
     Set<ByteString> withIds =
@@ -149,7 +154,7 @@ final class S3Writes {
                     _ -> {
                       throw ReplyErrors.outcomeUnknown();
                     }),
-        withIds.isEmpty() ? _ -> false : call.orWithoutVersions(() -> deleteObjects(body)));
+        withIds.isEmpty() ? _ -> false : call.orWithoutVersions(() -> deleteObjects(list)));
   }
 
   private static Write.Builder batchOf(List<Delete> deletes, Predicate<Delete> wanted) {

@@ -3,6 +3,7 @@ package quarry.meta.gateway.s3;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static quarry.meta.protocol.rows.Words.ONES;
 
+import com.google.protobuf.ByteString;
 import java.util.regex.Pattern;
 import quarry.meta.gateway.http.ByteBuilder;
 import quarry.meta.protocol.rows.Words;
@@ -53,11 +54,24 @@ final class XmlText {
     }
   }
 
+  /** The most that {@link #append} makes of this UTF-8. */
+  static long mostBytes(ByteString utf8) {
+    long bytes = 0;
+    for (int i = 0; i < utf8.size(); i++) {
+      bytes += mayBeEscaped(utf8.byteAt(i) & 0xff) ? "&#x1f;".length() : 1;
+    }
+    return bytes;
+  }
+
+  private static boolean mayBeEscaped(int b) {
+    return b < ' ' || b == '<' || b == '>' || b == '&' || b == NONCHARACTER_START;
+  }
+
   private static void escape(byte[] utf8, int offset, int end, ByteBuilder out) {
     int start = offset;
     for (int i = offset; i < end; i++) {
       int b = utf8[i] & 0xff;
-      if (b < ' ' || b == '<' || b == '>' || b == '&' || b == NONCHARACTER_START) {
+      if (mayBeEscaped(b)) {
         int width = b == NONCHARACTER_START ? 3 : 1;
         char c = new String(utf8, i, width, UTF_8).charAt(0);
         if (width == 1 || c >= 0xfffe) {
