@@ -13,7 +13,9 @@ import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.Position;
+import quarry.meta.consensus.wire.RelayMessage;
 import quarry.meta.consensus.wire.StateMetadata;
+import quarry.meta.consensus.wire.Unfollow;
 
 /**
  * Keeps apart the replicas of two histories that share a cluster id. Each message names the history
@@ -93,6 +95,14 @@ final class HistoryFence implements Transport {
       // An empty message, which gets no answer, tells the sender why it is ignored.
       send(from, Lane.CONTROL, PeerMessage.getDefaultInstance());
     }
+    if (other && message.getRelay().hasFeeding()) {
+      // A listener with an empty log names no history when it asks, so it has been given a place.
+      RelayMessage.Builder leave =
+          RelayMessage.newBuilder()
+              .setSubscription(message.getRelay().getSubscription())
+              .setUnfollow(Unfollow.getDefaultInstance());
+      send(from, Lane.STREAM, PeerMessage.newBuilder().setRelay(leave).build());
+    }
     return !other;
   }
 
@@ -113,8 +123,9 @@ final class HistoryFence implements Transport {
   }
 
   /**
-   * A node that is still copying its first checkpoint names no history, yet passes on its log's
-   * position and that checkpoint. Either would make a replica give up its data.
+   * A node of release 0.6.0 or earlier names no history while it copies its first checkpoint, yet
+   * passes on its log's position and that checkpoint. Either would make a replica give up its data,
+   * or take up a history that it must not.
    */
   private boolean mayReplaceWithOther(PeerMessage unnamed) {
     if (unnamed.getCatchUp().hasManifest()) {
@@ -126,7 +137,8 @@ final class HistoryFence implements Transport {
     }
     FeedRefusal refusal = unnamed.getRelay().getRefusal();
     return refusal.getReason() == FeedRefusal.Reason.BEHIND
-        && (own() != null
+        && (namedId != 0
+            || own() != null
             || (held.get().getPosition().getIndex() > 0
                 && (refusal.getNodesCount() == 0 || refusal.getNodes(0).getAppliedIndex() == 0)));
   }

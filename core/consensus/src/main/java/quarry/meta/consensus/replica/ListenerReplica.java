@@ -15,6 +15,7 @@ import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.relay.RelayTree;
 import quarry.meta.consensus.voters.KnownVoters;
 import quarry.meta.consensus.wire.Entry;
+import quarry.meta.consensus.wire.FeedRefusal;
 import quarry.meta.consensus.wire.History;
 import quarry.meta.consensus.wire.Membership;
 import quarry.meta.consensus.wire.NodeInfo;
@@ -36,6 +37,9 @@ public final class ListenerReplica extends AbstractReplica {
 
   /** Kept while there is no parent, so that a top listener's checks go on as it finds the next. */
   private CheckRoute route = CheckRoute.PARENT;
+
+  /** The history of the last node that told it where to restart its log. */
+  private @Nullable History restartHistory;
 
   private @Nullable LongConsumer onFirstHistory;
   private @Nullable String historyDoubt;
@@ -101,6 +105,9 @@ public final class ListenerReplica extends AbstractReplica {
         && parts.growth().admits(from, fromVoter, message)) {
       PeerMessage screened = guard.screen(fromVoter, message);
       if (screened != null) {
+        if (screened.getRelay().getRefusal().getReason() == FeedRefusal.Reason.BEHIND) {
+          restartHistory = screened.hasHistory() ? screened.getHistory() : null;
+        }
         parts.onMessage(from, fromVoter, screened);
       }
     }
@@ -179,10 +186,20 @@ public final class ListenerReplica extends AbstractReplica {
     public @Nullable History committedHistory() {
       List<Entry> memberships = host.log().membershipEntries();
       if (memberships.isEmpty() || memberships.getLast().getIndex() <= appliedIndex()) {
-        return null;
+        return isInFirstCopy() ? historyOfSpool() : null;
       }
       Membership newest = HashChain.membershipOf(memberships.getLast());
       return newest.hasHistory() ? newest.getHistory() : null;
+    }
+
+    private boolean isInFirstCopy() {
+      return applier.held().getPosition().getIndex() == 0 && host.log().base().getIndex() > 0;
+    }
+
+    /** A spool is told its membership with its first entries, and keeps it across restarts. */
+    private @Nullable History historyOfSpool() {
+      Membership inForce = host.log().membershipAt(host.log().last().getIndex());
+      return inForce != null && inForce.hasHistory() ? inForce.getHistory() : restartHistory;
     }
 
     @Override

@@ -6,6 +6,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.consensus.Peer;
+import quarry.meta.consensus.wire.FeedRefusal;
 import quarry.meta.consensus.wire.PeerMessage;
 import quarry.meta.consensus.wire.StateMetadata;
 
@@ -47,6 +48,19 @@ class HistoryFenceTest {
     offer.getCatchUpBuilder().getManifestBuilder().setStateMetadata(stateMetadata(0, 40));
 
     assertThat(fence.admits(new Peer("v2", "v2:1"), true, offer.build())).isEqualTo(inLog);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, true", "7, false"})
+  void aListenerThatNamesAHistoryRestartsItsLogOnlyAtTheWordOfThatHistory(
+      long namedId, boolean admitted) {
+    HistoryFence fence =
+        new HistoryFence(
+            (to, lane, sent) -> {}, namedId, () -> stateMetadata(0, 0), () -> null, _ -> true);
+    PeerMessage.Builder refusal = PeerMessage.newBuilder();
+    refusal.getRelayBuilder().getRefusalBuilder().setReason(FeedRefusal.Reason.BEHIND);
+
+    assertThat(fence.admits(new Peer("l2", "l2:1"), false, refusal.build())).isEqualTo(admitted);
   }
 
   private static StateMetadata stateMetadata(long historyId, long index) {
