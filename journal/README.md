@@ -77,6 +77,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [kinds-of-change](kinds-of-change.md) | Readers name the kinds of change that they know | Yes |
 | [five-times-the-writes](five-times-the-writes.md) | What limits writes at 100,000 a second | Partly |
 | [table-b-before-0.6.0](table-b-before-0.6.0.md) | Runs with data in memory beside 0.5.0, and what following costs | A measurement |
+| [overload](overload.md) | Which collapses under overload are fixed, and what the others need | Partly |
 
 ## Storage
 
@@ -149,6 +150,10 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [cut-over](cut-over.md) | Copying headers, and the checks before a store switches | Yes |
 | [one-pass-proxy](one-pass-proxy.md) | Listeners forward what they cannot answer, and the proxy routes by key range | Yes |
 | [json-calls-with-an-s3-key](json-calls-with-an-s3-key.md) | A job reaches JSON reads and pins through the proxy, with only its S3 key | Yes |
+| [staging-a-blob](staging-a-blob.md) | How the example store holds a blob while it is written, without billing it | Yes |
+| [one-planner-for-imports](one-planner-for-imports.md) | One test of sameness and one veto for plain and versioned buckets | Yes |
+| [python-without-a-cache](python-without-a-cache.md) | Python's reads are fresh by default, and what that costs | Yes |
+| [former-buckets](former-buckets.md) | The log decides which of a name's changes a tenant may see | Yes |
 
 ## Ledgerview
 
@@ -170,6 +175,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [versions-in-the-tools](versions-in-the-tools.md) | An import only adds versions, and a HEAD's miss does not name its marker | Yes |
 | [archiver-proves-kept-logs](archiver-proves-kept-logs.md) | The archiver follows a kept log's hashes too, and leaves one that leads nowhere | Yes |
 | [detached-pages-are-proved-by-hashes](detached-pages-are-proved-by-hashes.md) | A mirror follows a kept log's hashes before it uses it | Yes |
+| [slow-databases](slow-databases.md) | A thread of its own follows the log, and a slow database gets larger batches | Yes |
 
 ## Tests and reviews
 
@@ -219,6 +225,7 @@ The reviews are model-labelled.
 | [outside-cases-on-0.4.0](outside-cases-on-0.4.0.md) | The independent cases on this release, and which were adapted | No |
 | [ci-on-one-build](ci-on-one-build.md) | CI builds once, and runs its jobs side by side | Yes |
 | [outside-cases-on-0.6.0](outside-cases-on-0.6.0.md) | Which independent cases hold, and which are obsolete | Yes |
+| [review-of-the-adapted-cases](review-of-the-adapted-cases.md) | A second reading of the changes to the independent cases | Yes |
 
 ## Measurements
 
@@ -254,6 +261,8 @@ The reviews are model-labelled.
 | [measuring-at-full-size](measuring-at-full-size.md) | How a listener with little memory is measured | Yes |
 | [full-size-first-figures](full-size-first-figures.md) | 0.5.0 beside the first changes for a store on disk | Yes |
 | [a-billion-keys](a-billion-keys.md) | Ten minutes, a restart and Ledgerview's build on a fresh store of a billion keys | Yes |
+| [where-the-time-goes](where-the-time-goes.md) | Where the main job's time goes in each phase, on twenty listeners | Yes |
+| [cost-of-the-first-fixes-for-0.7.0](cost-of-the-first-fixes-for-0.7.0.md) | What the first fixes since 0.6.0 cost the mix | Yes |
 
 ## Terms in the code and the journal
 

@@ -7,6 +7,23 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A listing of versions started a key again after its null version](version-listing-restarts-a-key.md) |
+| fixed | [A sweep deleted a blob that another bucket held](sweep-misses-other-buckets.md) |
+| fixed | [A sweep deleted the blobs that a migration kept](sweep-during-a-migration.md) |
+| fixed | [The example store applied a retried copy over a later put](store-repeats-a-copy.md) |
+| fixed | [The example store ignored a write's deadline](store-ignores-deadlines.md) |
+| fixed | [A refused put in steps announced live blobs as free](refused-import-frees-parts-in-flight.md) |
+| open | [Python's removal takes new files that the job's glob did not cover](python-wider-removal-takes-new-files.md) |
+| fixed | [Python's move truncates a large file that has grown](python-move-truncates-a-large-file.md) |
+| fixed | [Python's move lets files meet at a name that ends with a slash](python-move-meets-at-a-slash.md) |
+| fixed | [Python's move deletes files that it did not copy](python-move-deletes-what-it-did-not-copy.md) |
+| narrowed | [A JSON collector that knew no versions freed the blob of one](old-json-collector-frees-a-kept-version.md) |
+| fixed | [The import of 0.5.0 was still served at format level 4](old-import-is-served.md) |
+| fixed | [A migration garbled headers outside ASCII](migration-garbles-headers.md) |
+| fixed | [`import` gives a removed version's id to another](import-reuses-version-ids.md) |
+| fixed | [`import` stores a version twice](import-doubles-versions.md) |
+| fixed | [The cut-over took an inventory with a hole for the whole bucket](cutover-trusts-its-inventory.md) |
+| narrowed | [A put into a plain bucket could name a blob that had just been freed](copier-names-a-freed-blob.md) |
 | fixed | [The CRT client's retry undid a later write](crt-clients-retry-is-made-twice.md) |
 | fixed | [A resumed import writes held-back rows a second time](resumed-import-repeats-held-back-rows.md) |
 | fixed | [A resumed import undoes what clients changed between its runs](resumed-import-undoes-later-changes.md) |
@@ -35,7 +52,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [`import` trusts indexes from before the voters went back to old disks](import-trusts-indexes-of-a-lost-branch.md) |
 | fixed | [A repeated `import` turns `countBlobs` back on](import-turns-count-blobs-back-on.md) |
 | fixed | [An S3 put is made twice when the lead passes from 0.4.0](put-is-made-twice-across-an-upgrade.md) |
-| fixed | [A put could name a blob that was already free](put-names-a-freed-blob.md) |
+| narrowed | [A put could name a blob that was already free](put-names-a-freed-blob.md) |
 | fixed | [An export of a lost branch is trusted where no log can check it](unchecked-export-of-a-lost-branch.md) |
 | fixed | [Undoing a mass delete beside a node of 0.4.0 brings back deleted keys](undo-beside-an-old-node-revives-keys.md) |
 | fixed | [An early `--as-of` hides a manifest's renames and undeletes](earlier-as-of-hides-a-manifests-undelete.md) |
@@ -46,7 +63,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An advised Delta setting lets VACUUM delete the log](advised-delta-setting-deletes-the-log.md) |
 | fixed | [A backup reports success although one of its writes failed](backup-reports-success-after-a-failed-write.md) |
 | fixed | [A batch that swapped two keys by copies lost one of them](batch-copies-a-changed-source.md) |
-| fixed | [A batch that moved a multipart object had its blobs freed](batch-moves-lose-parts.md) |
+| narrowed | [A batch that moved a multipart object had its blobs freed](batch-moves-lose-parts.md) |
 | fixed | [A blob was freed while a bucket without `countBlobs` held it](plain-bucket-holds-a-counted-blob.md) |
 | fixed | [Some tools take one disk result for proof](disk-results-taken-for-proof.md) |
 | fixed | [The example's sweep deleted blobs that it had not named](example-sweeps-other-blobs.md) |
@@ -142,6 +159,29 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [Reads of versions ignored `requiringCompleteBuckets()`](versions-ignore-a-required-mark.md) |
+| fixed | [A mirror that cannot read its archive confirms what the archiver disputed](unread-archive-confirms-a-drift.md) |
+| fixed | [The example store told a retry that its committed write had failed](store-refuses-a-committed-call.md) |
+| fixed | [The example store counted bytes that it had not stored](store-counts-staged-bytes.md) |
+| fixed | [A slow mirror calls misdated periods exact](slow-reader-misses-a-drift.md) |
+| fixed | [Python's file system takes failures for absences](python-takes-failures-for-absences.md) |
+| fixed | [Python's removal calls an iterator's files missing](python-removal-drains-an-iterator.md) |
+| fixed | [A Python glob without folders is torn](python-glob-without-folders-is-torn.md) |
+| fixed | [Python's file system hides other jobs' writes](python-cache-hides-writes.md) |
+| fixed | [Programs could mark any bucket complete with no proof](programs-mark-buckets-without-a-proof.md) |
+| fixed | [An older inventory hides a versioned object](older-inventory-hides-an-object.md) |
+| fixed | [The 404 of a hidden key did not name its delete marker](miss-names-no-marker.md) |
+| fixed | [A listener that lacks a key or a name gives a valid read a final refusal](listeners-ignorance-is-a-final-refusal.md) |
+| fixed | [`import` brings back a null version that a put has replaced](import-revives-a-null-version.md) |
+| fixed | [`import` passes a latest row that is not the latest version](import-passes-a-hidden-latest-row.md) |
+| fixed | [`import` ignores most of a stored version's fields](import-ignores-a-versions-fields.md) |
+| fixed | [A fall-back to the store outlasts its cause](fall-back-outlasts-its-cause.md) |
+| fixed | [The example store ignored the checksums in a completion](completion-ignores-checksums.md) |
+| fixed | [`compare` passed a bucket that lacked its old versions](compare-ignores-old-versions.md) |
+| narrowed | [`compare` excused a lost version by a write to another](compare-excuses-a-lost-version.md) |
+| fixed | [`compare` called an undelete a difference](compare-calls-an-undelete-a-difference.md) |
+| fixed | [A closed Python client says that a key is missing](closed-python-client-says-missing.md) |
+| fixed | [A batch's reply named an id that its version in a suspended bucket lacked](batch-names-an-id-that-a-bucket-lacks.md) |
 | narrowed | [A glob of s3fs hides a failed listing](glob-of-s3fs-hides-a-failed-listing.md) |
 | fixed | [A copy claimed its source's lock](copy-claims-its-sources-lock.md) |
 | fixed | [`spare_voters` ignores a cut between followers](spare-voters-ignores-a-cut.md) |
@@ -266,6 +306,15 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [Two headers of WebSocket give a GET eight bytes of the next request](websocket-keys-give-a-get-a-body.md) |
+| fixed | [A tenant's versioning stops a mirror and an archiver of 0.5.0](versioning-stops-an-old-mirror.md) |
+| fixed | [The change stream shows a tenant the earlier bucket of its name](stream-shows-a-former-tenants-keys.md) |
+| fixed | [A tenant of the example store shed its quota and owner](store-hides-its-tenants.md) |
+| fixed | [A body that ends short takes bytes of another tenant's request](short-body-cuts-the-next-request.md) |
+| fixed | [One caller's HEAD ends the connection that other tenants' HEADs share](reset-of-an-unopened-stream-ends-others.md) |
+| fixed | [Another's pin shows a tenant the earlier bucket of its name](pin-shows-a-former-tenants-keys.md) |
+| narrowed | [Refused calls with paused bodies hold tenants' places in the proxy](paused-bodies-hold-tenants-places.md) |
+| narrowed | [Delete markers fill the disks past a quota](markers-pass-a-quota.md) |
 | fixed | [`revoke` succeeds without signing for a hand-made secret](revoke-skips-a-hand-made-secret.md) |
 | fixed | [A second restore forgot confirmed revocations](second-restore-forgets-revocations.md) |
 | fixed | [Every local user could read a node's log and store](data-files-follow-the-umask.md) |
@@ -303,6 +352,24 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [DeleteObjects held more than it paid for](delete-objects-is-not-paid-for.md) |
+| fixed | [Reads that waited for the disk kept old write buffers, until the heap was full](waiting-reads-keep-write-buffers.md) |
+| fixed | [Each reading thread kept megabytes of its own](threads-keep-their-own-read-ahead.md) |
+| fixed | [A client kept refusing after the leftover listener among its seeds had stopped](stopped-leftover-keeps-a-client-refusing.md) |
+| fixed | [A client's second I/O thread knew only the seeds](second-thread-knows-only-the-seeds.md) |
+| fixed | [When the listeners died, their readers took the writers' connections](readers-take-the-writers-connections.md) |
+| fixed | [The Python client never gets past four silent nodes](python-client-stops-at-four-silent-nodes.md) |
+| fixed | [A Python call waits past its timeout](python-call-waits-past-its-timeout.md) |
+| fixed | [One key's versions made a scan's page grow without limit](one-keys-versions-outgrow-a-scan.md) |
+| fixed | [Reads with a cursor beyond the log stopped a shared client's other reads](one-callers-token-stalls-a-clients-reads.md) |
+| fixed | [`backup` failed if copying old versions outlasted the log](old-versions-outlast-the-log-of-a-backup.md) |
+| fixed | [Ending late calls starved the client, and blocked callbacks postponed deadlines](late-calls-starve-the-client.md) |
+| fixed | [JSON's escapes made an entry too long for the change stream](escapes-block-json-changes.md) |
+| fixed | [The example's collector freed nothing on a full volume](collector-stops-on-a-full-volume.md) |
+| fixed | [A slightly slow database stops billing](checks-crowd-out-billing.md) |
+| fixed | [A busy leader was taken for hung](busy-leader-is-taken-for-hung.md) |
+| fixed | [A build starts again for ever if its database is slow](build-loses-the-log-in-its-database.md) |
+| fixed | [A batch of deletes exhausted a small leader's heap](batch-parses-a-million-names.md) |
 | open | [A store with only the first entry passes for a restored backup](first-entry-passes-for-a-backup.md) |
 | open | [A leader whose links crawl is elected again, and stops writes for minutes](crawling-leader-is-elected-again.md) |
 | fixed | [A reader that resumes is sent to another history among its seeds](resumed-reader-is-sent-to-another-history.md) |
@@ -443,6 +510,21 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A batch of 300 operations can be too heavy for a versioned bucket](versioned-batch-of-300-is-too-heavy.md) |
+| fixed | [A listing that listeners cannot read gets 503 for good](unreadable-listing-gets-503-for-good.md) |
+| fixed | [The undo of a mass delete fails once the markers are removed](undo-fails-after-removing-markers.md) |
+| fixed | [The example store gave up a write that took over an hour](store-abandons-a-slow-write.md) |
+| fixed | [A resumed snapshot said `UNAVAILABLE` long after its lease](resumed-snapshot-is-not-lost.md) |
+| fixed | [After two restores, a migration set no ids aside](restores-end-the-room-for-imports.md) |
+| fixed | [An export with a marker on the listing mark's key cannot be imported](reserved-keys-marker-cannot-be-imported.md) |
+| fixed | [A refused DeleteBucket ended the example store's running writes](refused-delete-ends-writes.md) |
+| fixed | [Python's `connect` skips the protection against forks](python-connect-skips-fork-protection.md) |
+| fixed | [One etag makes a bucket's S3 listings invalid XML](one-etag-spoils-a-listing.md) |
+| narrowed | [A misspelt bucket is called unmarked](misspelt-bucket-is-called-unmarked.md) |
+| fixed | [An export's long history cannot be imported](long-history-cannot-be-imported.md) |
+| fixed | [`import` leaves no room for rows that come later](import-leaves-no-room-for-versions.md) |
+| fixed | [Deletes ended a pin, with disk to spare](deletes-end-a-pin.md) |
+| fixed | [No audit ended below format level 4](audit-never-ends-below-level-4.md) |
 | fixed | [Two tests of old releases could fail by chance](two-tests-of-old-releases-could-fail-by-chance.md) |
 | open | [A timeout hides the leader's reason](timeout-hides-the-leaders-reason.md) |
 | fixed | [`upgrade` named only some of the old nodes](upgrade-names-only-some-old-nodes.md) |
@@ -455,7 +537,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [One failed finish leaves an import's other migrations open](one-failed-finish-leaves-other-migrations.md) |
 | narrowed | [`upgrade` misses an old listener that is between parents](upgrade-misses-a-listener-between-parents.md) |
 | fixed | [A jump of years fills the database, and its alert hides real gaps](jump-of-years-fills-the-database.md) |
-| narrowed | [A lost catalog changes the prefix depth](lost-catalog-changes-the-prefix-depth.md) |
+| fixed | [A lost catalog changes the prefix depth](lost-catalog-changes-the-prefix-depth.md) |
 | fixed | [A small correction after a reboot voids a month of exact bills](correction-after-a-reboot-voids-past-bills.md) |
 | fixed | [A bad sector in a small file that it does not need stops a rescue](bad-sector-in-a-needless-file-stops-the-rescue.md) |
 | fixed | [After a stopped import, a bucket never frees a blob again](stopped-import-ends-all-frees.md) |
