@@ -15,6 +15,7 @@ import quarry.meta.acceptance.MixedCluster.Build;
 import quarry.meta.acceptance.StandInStore.Design;
 import quarry.meta.client.BucketInfo;
 import quarry.meta.client.BucketUpdate;
+import quarry.meta.launcher.LocalCluster;
 import quarry.meta.protocol.FormatLevel;
 
 /** The marks that the real 0.5.0 set are proved before the level rises, and are never cleared. */
@@ -43,6 +44,9 @@ class MarksAtUpgradeTest {
       assertThat(cluster.client.bucketsWithUnprovedMarks()).containsExactly("guarded");
       assertThat(marked(cluster)).containsExactly("guarded", "plain");
       cluster.ok(Build.NEW, "update-bucket guarded --complete=false");
+
+      // The old mirror would hold up the upgrade too. The next restart forgets it.
+      cluster.stop(LocalCluster.LEDGERVIEW);
 
       // Back on 0.5.0, a policy leaves the proved mark in place.
       cluster.restart("voter-1", Build.OLD);
