@@ -41,7 +41,10 @@ final class ClockFindings {
     return next;
   }
 
-  /** One that is still open ends at the last finding, since an earlier agreement would end it. */
+  /**
+   * One that is still open is given in two parts. An agreement from before it, which a reader may
+   * take up again, then ends only the part after the last finding.
+   */
   synchronized WitnessedTime withLaterDisputes(WitnessedTime known) {
     if (waiting.stream().allMatch(Finding::agrees)) {
       return known;
@@ -50,11 +53,12 @@ final class ClockFindings {
     for (Finding finding : waiting) {
       later = finding.addTo(later);
     }
+    long lastMs = waiting.getLast().entryMs;
     WitnessedTime all = known;
-    for (Dispute dispute : later.disputedUntil(waiting.getLast().entryMs).disputes()) {
+    for (Dispute dispute : later.disputedUntil(lastMs).disputes()) {
       all = all.with(dispute);
     }
-    return all;
+    return later.isDisputed() ? all.with(new Dispute(lastMs + 1, Dispute.OPEN)) : all;
   }
 
   synchronized void dropTaken() {

@@ -78,6 +78,19 @@ class WallClockTest {
     assertThat(known.disputes()).containsExactly(new WitnessedTime.Dispute(0, START_MS));
   }
 
+  @Test
+  void aDisputeThatTheReaderHasNotReachedLastsUntilTheNextReaderAgrees() {
+    read(0, START_MS);
+    read(1000, START_MS + 1000);
+    wallMs += 1000;
+    clock.read(index + 1, wallMs + 6000);
+
+    WitnessedTime afterCrash = clock.withLaterDisputes(known).agreedAt(START_MS + MINUTE_MS);
+
+    assertThat(afterCrash.confirms(START_MS + 30_000, START_MS + 35_000)).isFalse();
+    assertThat(afterCrash.isDisputed()).isFalse();
+  }
+
   /** A watch compares each second. The reader takes that up at random, and often starts again. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
@@ -113,6 +126,7 @@ class WallClockTest {
         default -> {}
       }
       WitnessedTime afterCrash = watched.withLaterDisputes(slow);
+      assertThat(afterCrash.isDisputed() || !known.isDisputed()).isTrue();
       for (WitnessedTime.Dispute dispute : known.disputes()) {
         assertThat(afterCrash.disputes(dispute.fromMs(), dispute.fromMs() + 1)).isTrue();
       }
