@@ -16,7 +16,7 @@ The host withheld much of the processors in four runs of six. "Kept" is the seco
 | With the fixes | 3 | 6.6; 12.4 | 1.15; 0.74; 0.80; 1.66 | 3.8; 0 |
 | With the fixes | 739 | 28; 34 | 1.24; 0.83; 0.95; 1.93 | 10,093; 92,330 |
 
-The three calm native runs are within 6% of each other in every column, and the fixes are on the higher side. With one calm run of 0.6.0, a cost of that size is neither shown nor ruled out.
+The three calm native runs are within 8% of each other in every column, and the fixes are on the higher side. With one calm run of 0.6.0, a cost of that size is neither shown nor ruled out.
 
 We gave the S3 reads too few connections: 300 with one read in flight each are at their limit at 20,000 a second, so both builds queued.
 In the two calm runs with the fixes, the listeners took 1.12 and 1.20 cores there, against 1.00 in 0.6.0's calmest. That needs a proper run.
