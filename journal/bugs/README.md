@@ -159,6 +159,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A slow mirror or archiver stores a dispute as ended, though it goes on](slow-reader-stores-a-dispute-as-ended.md) |
 | fixed | [Reads of versions ignored `requiringCompleteBuckets()`](versions-ignore-a-required-mark.md) |
 | fixed | [A mirror that cannot read its archive confirms what the archiver disputed](unread-archive-confirms-a-drift.md) |
 | fixed | [The example store told a retry that its committed write had failed](store-refuses-a-committed-call.md) |
@@ -352,6 +353,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A listener in its first copy named no history](listener-in-its-first-copy-names-no-history.md) |
 | fixed | [DeleteObjects held more than it paid for](delete-objects-is-not-paid-for.md) |
 | fixed | [Reads that waited for the disk kept old write buffers, until the heap was full](waiting-reads-keep-write-buffers.md) |
 | fixed | [Each reading thread kept megabytes of its own](threads-keep-their-own-read-ahead.md) |

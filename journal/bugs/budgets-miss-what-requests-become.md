@@ -104,6 +104,11 @@ We expected that to be enough. Each row adds to the one above, and each failure'
 So `FloodsTest` is back as it was: both floods are expected to fail, under their first, harder conditions.
 Whether the cut is needed once the later changes are made was not tried.
 
+## A listener that died in a flood of bucket updates
+
+In one full run on crowded cores, `FloodsTest`'s listener ran out of heap while it applied updates of buckets' settings, after the floods of pinned reads. No dump was kept.
+Each reading thread [still kept its own read-ahead](threads-keep-their-own-read-ahead.md) then, and that run had 32 cores, so that is the likely cause. With it fixed, three runs of three on those cores passed. That does not prove it.
+
 ## What remains
 
 - `load` holds every bucket's settings at once.
