@@ -51,6 +51,12 @@ final class Sizing {
   /** What the smallest listener holds while it applies one heavy entry and receives the next. */
   private static final long APPLYING_BYTES = 48 << 20;
 
+  /**
+   * What a listener holds whatever its heap: classes, jars' directories and scratch space. Below
+   * 160 MiB, three write buffers of a tenth each would leave too little beside it.
+   */
+  private static final long FIXED_BYTES = 32 << 20;
+
   /** Unpaced, the packets and small apply steps of 20,000 writes/s take all of a small core. */
   private static final Duration ONE_CORE_PACE = Duration.ofMillis(10);
 
@@ -101,7 +107,8 @@ final class Sizing {
     // service it would only add flushes and merges. See journal/routing-by-key-range.md.
     int divisor = Integer.getInteger("quarry.storeDivisor", 1);
     long largest = divisor == 1 ? StoreLimits.MAX_BUFFER_BYTES : StoreLimits.DEFAULT.bufferBytes();
-    long most = Math.min(heapBytes / 10, largest);
+    long share = Math.min(heapBytes / 10, (heapBytes - FIXED_BYTES) / 8);
+    long most = Math.min(Math.max(share, 1 << 20), largest);
     long bufferBytes = most - ThreadLocalRandom.current().nextLong(most / 4);
     StoreLimits limits = StoreLimits.DEFAULT.withBufferBytes(bufferBytes);
     return new RunOptions(tuning.memoryBytes(), limits.dividedBy(divisor));

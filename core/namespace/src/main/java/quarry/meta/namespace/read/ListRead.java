@@ -44,9 +44,7 @@ final class ListRead implements Read {
   }
 
   private @Nullable Reply finish(ReadContext context, ByteString page, Fetch rows) {
-    if (context.isOnWorker()) {
-      PageEncoder.trimScratch(page);
-    }
+    PageEncoder.trimScratch(page);
     Reply found = ReadReplies.ok(context.index(), page);
     return page.isEmpty()
         ? ReadReplies.ifBucketExists(

@@ -128,6 +128,7 @@ final class Xml {
     ByteBuf body = ByteBufAllocator.DEFAULT.ioBuffer(length);
     for (ByteBuilder part : parts) {
       body.writeBytes(part.array(), 0, part.length());
+      part.clear(); // Frees an array that this page has made large.
     }
     return Response.of(HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_XML, body);
   }
