@@ -82,7 +82,7 @@ final class WorstShapes {
           .setAttributes(bytes(Limits.ATTRIBUTES_BYTES))
           .addUserMetadata(MetadataEntry.newBuilder().setName("m").setValue("v".repeat(2000)))
           .build();
-  private final long uploadId;
+  final long uploadId;
   private final long beforeHeavyEntry;
 
   /** Writes the data. */
