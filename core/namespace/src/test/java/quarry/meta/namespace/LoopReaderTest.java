@@ -155,6 +155,31 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
     node.namespace.close();
   }
 
+  /** Its keys wait together, so the disk still owes pages to the attempt that was given up. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReadThatBeginsAgainIgnoresWhatItHadWaitedFor(boolean inOrder) {
+    Request request = statMany(200);
+    for (int round = 0; round < 100; round++) {
+      Reply before = node.read(request);
+      List<Reply> replies = new ArrayList<>();
+      read(request, replies::add);
+      for (int step = 0; step <= round && !tasks.isEmpty(); step++) {
+        tasks.removeFirst().run();
+      }
+      boolean hadEnded = !replies.isEmpty();
+
+      node.store.outdateViews();
+      node.write(Requests.put("d0/0", "round " + round));
+      while (!tasks.isEmpty()) {
+        tasks.remove(inOrder ? 0 : random.nextInt(tasks.size())).run();
+      }
+
+      assertThat(replies).containsExactly(hadEnded ? before : node.read(request));
+    }
+    node.namespace.close();
+  }
+
   @Test
   void aReadThatOutlastsOneViewAfterAnotherIsRefused() {
     List<Reply> replies = new ArrayList<>();

@@ -84,11 +84,12 @@ final class LoopRead implements ReadContext {
         firstWaitNanos = reader.host.nanos();
         reader.host.waited();
       }
+      int attempt = restarts;
       fetch.load(
           failure -> {
             if (failure == null) {
-              resume(next);
-            } else {
+              resume(attempt, next);
+            } else if (!isOver(attempt)) {
               run(() -> reader.host.failed(call.request(), failure));
             }
           });
@@ -100,9 +101,10 @@ final class LoopRead implements ReadContext {
   public @Nullable Reply pause(Supplier<@Nullable Reply> next) {
     Reply refusal = stay();
     if (refusal == null) {
+      int attempt = restarts;
       reader.host.later(
           () -> {
-            resume(next);
+            resume(attempt, next);
             reader.fetcher.submit();
           });
     }
@@ -141,9 +143,17 @@ final class LoopRead implements ReadContext {
     return refusal;
   }
 
+  /**
+   * An attempt may have several waits at once. Those that outlast it must do nothing, even if they
+   * failed, since their view is closed and its files may be gone.
+   */
+  private boolean isOver(int attempt) {
+    return ended || attempt != restarts;
+  }
+
   /** The read may have outlasted the lag limit, its credential or its caller. */
-  private void resume(Supplier<@Nullable Reply> next) {
-    if (ended) {
+  private void resume(int attempt, Supplier<@Nullable Reply> next) {
+    if (isOver(attempt)) {
       return;
     }
     Reply refusal = call.reasonToStop();
