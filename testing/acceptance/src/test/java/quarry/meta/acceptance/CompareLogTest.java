@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -44,7 +45,7 @@ class CompareLogTest {
   void start() throws IOException {
     cluster = new NamedCluster(dir, IP);
     Cli.PLAIN.ok(
-        "credentials", "add", cluster.folder(""), "tenant", "--role=write", "--bucket=data");
+        "credentials", "add", cluster.folder(""), "tenant", "--role=write", "--bucket=data*");
     cluster.configure(VOTER, node -> node.putObject("tuning").put("logRetentionBytes", 1 << 20));
     cluster.start(
         VOTER, IP, NamedCluster.withClockOffsetIn(Files.writeString(dir.resolve("offset"), "+0h")));
@@ -132,6 +133,21 @@ class CompareLogTest {
 
     assertThat(compare("tenant", early)).contains("1 undecided", "no longer goes back");
     assertThat(compare("tenant", beginInventory())).contains("1 different", "no longer marked");
+  }
+
+  @Test
+  void aTenantsLogBeginsAfterADeletedBucketThatIsKeptFromIt() throws IOException {
+    Instant early = beginInventory();
+    client.delete("data", "listed");
+    // The search then finds readable entries, which come before the deleted bucket's.
+    LongStream.range(0, 2 * client.readIndex())
+        .forEach(_ -> client.put("data", PutOp.of("unlisted", 1, "e")));
+    client.createBucket("data-scratch");
+    client.deleteBucket("data-scratch");
+
+    assertThat(compare("tenant", early)).contains("0 different, 1 undecided", "newer inventory");
+    assertThat(compare("admin", early)).contains("2 changed", "0 different, 0 undecided");
+    assertThat(compare("tenant", beginInventory())).contains("2 different");
   }
 
   @Test

@@ -61,10 +61,11 @@ record ChangesSince(QuarryClient client, long sinceMs) {
   /** Hands over the changes to objects that the log still has. */
   Span replay(Reader reader) {
     long end = client.readIndex();
+    long earliest = 0;
     while (true) {
       long start = end;
-      boolean isWhole = true;
-      for (long low = 0; low < start; ) {
+      boolean isWhole = earliest == 0;
+      for (long low = earliest; low < start; ) {
         long middle = (low + start) >>> 1;
         Next next = probe(middle, end);
         if (next == Next.WANTED) {
@@ -74,14 +75,17 @@ record ChangesSince(QuarryClient client, long sinceMs) {
           isWhole = next == Next.TOO_EARLY;
         }
       }
+      ChangeStream changes = after(start);
       try {
-        long afterFirstMs = read(start, end, reader);
+        long afterFirstMs = read(changes, end, reader);
         return new Span(start, isWhole ? sinceMs : afterFirstMs);
       } catch (QuarryException e) {
-        // The log was trimmed meanwhile. Each search starts later, so this ends.
         if (e.code() != ErrorCode.CURSOR_COMPACTED) {
           throw e;
         }
+        // The next entry was trimmed meanwhile, or is kept from a tenant. Each search starts later,
+        // so this ends.
+        earliest = changes.cursor().index() + 1;
         reader.onSetBack(Long.MIN_VALUE); // The entries that were missed may hold a reset.
       }
     }
@@ -108,10 +112,10 @@ record ChangesSince(QuarryClient client, long sinceMs) {
   }
 
   /** Returns a time that is later than all entries before these. */
-  private long read(long start, long end, Reader reader) {
+  private long read(ChangeStream changes, long end, Reader reader) {
     long lastMs = Long.MIN_VALUE;
     long afterFirstMs = Long.MAX_VALUE;
-    for (ChangeStream changes = after(start); changes.cursor().index() < end; ) {
+    while (changes.cursor().index() < end) {
       for (ChangeEntry entry : ChangePages.allEntries(changes.nextPage(Duration.ZERO))) {
         if (entry.getTimeMs() < lastMs) {
           reader.onSetBack(entry.getTimeMs());
