@@ -62,7 +62,8 @@ final class ImportCommand extends ClientCommand {
   @Option(
       names = "--blobs-kept",
       description =
-          "Store counted blobs from an export or with --revive, and let a row without data replace"
+          "Store blobs that were announced as free, and counted ones from an export or with"
+              + " --revive, and let a row without data replace"
               + " a record that has some. You confirm that the rows' blobs exist, and that nobody"
               + " frees one for a change made before the last import ends.")
   private boolean blobsKept;

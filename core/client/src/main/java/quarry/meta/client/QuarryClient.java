@@ -74,6 +74,15 @@ public final class QuarryClient extends Session implements AutoCloseable {
     return new QuarryClient(scope.forImport());
   }
 
+  /**
+   * Like {@link #forImport}, for a user who does not vouch for the blobs. A write that names one
+   * which is known to be freed {@linkplain QuarryException#isUnheldLocation is refused}, unless the
+   * leader is of release 0.6.0 or earlier.
+   */
+  public QuarryClient forUnvouchedImport() {
+    return new QuarryClient(scope.forImport().withObjectModel());
+  }
+
   /** The cluster's id. Blocks if no node has been reached yet. */
   public String clusterId() {
     if (scope.lanes().identity().id().isEmpty()) {

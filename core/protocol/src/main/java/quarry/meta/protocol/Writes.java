@@ -80,6 +80,12 @@ public final class Writes {
         || operations(request.getWrite()).stream().anyMatch(op -> op.getDelete().hasMarkerMs());
   }
 
+  /** Whether it is of an import that vouches for its blobs. That of release 0.6.0 always does. */
+  public static boolean mayNameFreedBlobs(Request request) {
+    return request.getWriteSource() == WriteSource.FROM_IMPORT
+        && !request.getWrite().getObjectModel();
+  }
+
   /** Whether a leader of 0.5.0 would take the write for an import's, unless told its source. */
   public static boolean looksLikeImport(Write write) {
     return mayBeImports(write.getPut())

@@ -328,6 +328,42 @@ class CopyInterfacesTest {
   }
 
   @Test
+  void anImportNamesAFreedBlobInNoBucketUnlessTheUserVouches(@TempDir Path dir) throws IOException {
+    String plain = "plain-" + start;
+    byte[] blob = from.getBytes(UTF_8);
+    client.createBucket(plain);
+    client.withObjectModel().delete(from, "a");
+    cli.ok("migration", "begin", plain, to);
+    String asOf = "--as-of=" + Instant.now();
+    String row =
+        "{'bucket':'%s','key':'%s','size':5,'etag':'e','location':'%s'}\n".replace('\'', '"');
+    Base64.Encoder base64 = Base64.getEncoder();
+    Path file = dir.resolve("rows.jsonl");
+    List<String> buckets = List.of(plain, to);
+    StringBuilder rows = new StringBuilder();
+    for (String bucket : buckets) {
+      rows.append(row.formatted(bucket, "dead", base64.encodeToString(blob)));
+      rows.append(
+          row.formatted(bucket, "live", base64.encodeToString(("new-" + bucket).getBytes(UTF_8))));
+    }
+    Files.writeString(file, rows);
+
+    Cli.Run run = cli.run("import", file, "--state-dir", dir, asOf);
+
+    assertThat(run.code()).as(run.err()).isEqualTo(4);
+    assertThat(run.err().lines().filter(line -> line.contains("add --blobs-kept")))
+        .hasSize(2)
+        .allMatch(line -> line.contains("rows.jsonl"));
+    for (String bucket : buckets) {
+      assertThat(client.stat(bucket, "dead").exists()).as(bucket).isFalse();
+      assertThat(client.stat(bucket, "live").exists()).as(bucket).isTrue();
+    }
+    cli.ok("import", file, "--state-dir", dir, "--blobs-kept", asOf);
+    cli.ok("migration", "finish", plain, to);
+    assertThat(buckets).allMatch(bucket -> client.stat(bucket, "dead").exists());
+  }
+
+  @Test
   void anImportStoresCountedBlobsOnlyInAMigrationAndOldOnesOnlyIfTheUserVouches(@TempDir Path dir)
       throws Exception {
     String blob = Base64.getEncoder().encodeToString(from.getBytes(UTF_8));

@@ -136,6 +136,10 @@ class UndoModelTest {
         bucket.endsWith("3")
             ? cli.run("import", fileOf(bucket), "--blobs-kept")
             : cli.run("import", fileOf(bucket));
+    if (run.err().contains("has been announced as free")) {
+      assertThat(run.code()).as("%s: %s", bucket, run.err()).isEqualTo(4);
+      run = cli.run("import", fileOf(bucket), "--blobs-kept");
+    }
     BucketRecord now = client.describeBucket(bucket).value().toRecord();
     if (history.taken.contains(bucket)) {
       assertThat(run.code()).as("%s: %s", bucket, run.err()).isEqualTo(4);

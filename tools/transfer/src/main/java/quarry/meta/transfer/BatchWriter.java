@@ -20,6 +20,10 @@ import quarry.meta.protocol.wire.Tombstone;
  * what is stored, and plans again. Blocks, and is thread-safe.
  */
 final class BatchWriter {
+  private static final String NAMES_FREED_BLOB =
+      "a blob of this key has been announced as free; if no collector has freed it or will, add"
+          + " --blobs-kept, and otherwise store the data again";
+
   /** So many parts fit in a write, whatever their locations. */
   private static final int FEW_PARTS = 1000;
 
@@ -164,6 +168,10 @@ final class BatchWriter {
       throw failure;
     } else if (keys.size() > 1) {
       inHalves(job, keys, round); // The batch is too heavy, or one of its rows is at fault.
+    } else if (failure.isUnheldLocation()) {
+      ImportCounts freed = new ImportCounts();
+      rowsOf(keys).forEach(row -> freed.unsettled(row.place(), NAMES_FREED_BLOB));
+      job.counted.accept(freed);
     } else {
       ImportCounts bad = new ImportCounts();
       rowsOf(keys).forEach(row -> bad.bad(row.place(), String.valueOf(failure.getMessage())));
@@ -195,7 +203,10 @@ final class BatchWriter {
           || put.listedParts() <= FEW_PARTS) {
         throw e;
       }
-      boolean isTooLarge = e.code() == ErrorCode.INVALID_ARGUMENT && !e.isUnknownStorageClass();
+      boolean isTooLarge =
+          e.code() == ErrorCode.INVALID_ARGUMENT
+              && !e.isUnknownStorageClass()
+              && !e.isUnheldLocation();
       // The upload of an interrupted import may itself be what fills the quota.
       if (!isTooLarge && !(e.isQuotaExceeded() && client.uploads().isBegunInSteps(bucket, put))) {
         throw e;

@@ -86,7 +86,8 @@ public final class Importer {
    *
    * @param scratch has room for the sorted rows
    * @param blobsKept whether the caller vouches that no blob of the rows has been freed. Counted
-   *     blobs need that if they come from an export, or are being revived
+   *     blobs need that if they come from an export, or are being revived, and so does any that is
+   *     known to have been announced as free
    */
   public ImportReport load(QuarryClient client, Path scratch, boolean blobsKept)
       throws IOException {
@@ -100,7 +101,8 @@ public final class Importer {
           export -> export.placedIn(client),
           (bucket, isOfExport) ->
               isOfExport || versioned.computeIfAbsent(bucket, _ -> isVersioned(client, bucket)));
-      return store(client.forImport(), input, blobsKept).plus(input.dropped());
+      QuarryClient importing = blobsKept ? client.forImport() : client.forUnvouchedImport();
+      return store(importing, input, blobsKept).plus(input.dropped());
     }
   }
 

@@ -18,9 +18,9 @@ import quarry.meta.protocol.wire.WriteSource;
 
 /**
  * Refuses a write that could name a dead blob, or free a live one. Two invariants hold from format
- * level 4, for every caller but an import. Below that level the leader only notes who breaks them,
- * but judges any token that is sent, and {@link BlobCounts} keeps a row for most blobs that it
- * frees.
+ * level 4, for every caller but an import, which at most is refused a blob that is known to be
+ * freed. Below that level the leader only notes who breaks them, but judges any token that is sent,
+ * and {@link BlobCounts} keeps a row for most blobs that it frees.
  *
  * <ol>
  *   <li>A counted location gets its first holder only from a write with a birth token. The leader
@@ -38,6 +38,7 @@ final class BlobGuard {
   private final Request request;
   private final BlobCounts blobs;
   private final PipelineHost host;
+  private final boolean isImport;
   private final boolean knowsBlobs;
 
   /** The counted locations that gain holders, each with the fact that would prove it dead. */
@@ -47,9 +48,10 @@ final class BlobGuard {
     this.request = request;
     this.blobs = blobs;
     this.host = host;
-    boolean isImport = request.getWriteSource() == WriteSource.FROM_IMPORT;
+    this.isImport = request.getWriteSource() == WriteSource.FROM_IMPORT;
     Write write = request.getWrite();
-    List<NamedLocation> named = isImport ? List.of() : Writes.locations(write);
+    List<NamedLocation> named =
+        Writes.mayNameFreedBlobs(request) ? List.of() : Writes.locations(write);
     named.stream()
         .filter(each -> blobs.gainsHolders(each.location()))
         .forEach(each -> taken.put(each, RecentFact.freed(each.location())));
@@ -96,7 +98,8 @@ final class BlobGuard {
               + " use copy for a second record",
           named.key());
     } else if (birth == null) {
-      if (isEnforced(txn, named.bucket(), "puts new locations without a birth token")) {
+      if (!isImport
+          && isEnforced(txn, named.bucket(), "puts new locations without a birth token")) {
         throw refusal(
             Cause.UNHELD_LOCATION,
             "no record or part holds the location of %s, so its blob may have been freed; if the"

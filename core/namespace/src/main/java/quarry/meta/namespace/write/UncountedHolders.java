@@ -19,13 +19,12 @@ import quarry.meta.protocol.Writes;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.WriteSource;
 
 /**
  * The invariant: no write gives a bucket without {@code countBlobs} a location that is known to be
- * freed, unless it is an import's, or a counted one unless {@link WithheldBlobs} will search for
- * such holders before that blob is announced. A cluster that shares no blob reads nothing for this.
- * For the pipeline's thread. See journal/bugs/plain-bucket-holds-a-counted-blob.md.
+ * freed, unless an import vouches for it, or a counted one unless {@link WithheldBlobs} will search
+ * for such holders before that blob is announced. A cluster that shares no blob reads nothing for
+ * this. For the pipeline's thread. See journal/bugs/plain-bucket-holds-a-counted-blob.md.
  */
 final class UncountedHolders {
   private final AppliedState state;
@@ -81,12 +80,12 @@ final class UncountedHolders {
     }
     txn.load(gained.stream().flatMap(each -> rowsOf(each, txn.settings())).toList());
     // An undo imports blobs that were announced, and that its operator has kept from being freed.
-    boolean isImport = request.getWriteSource() == WriteSource.FROM_IMPORT;
+    boolean isVouched = Writes.mayNameFreedBlobs(request);
     for (ByteString location : gained) {
       byte[] count = txn.get(BlobRows.countKey(location));
       boolean isHeld = BlobRows.decodeCount(count) > 0;
       if (!isHeld
-          && !isImport
+          && !isVouched
           && (count != null || RecentFact.freed(location).recall(txn) != null)) {
         throw new WriteRefusal(
             ErrorCode.INVALID_ARGUMENT,
