@@ -2,9 +2,11 @@
 
 import asyncio
 import itertools
+import pickle
 from functools import partial
 from types import SimpleNamespace
 
+import fsspec
 import pytest
 from aiobotocore.httpsession import AIOHTTPSession
 from botocore.exceptions import ReadTimeoutError
@@ -42,6 +44,7 @@ CALLS = {
     "cat that omits": lambda fs, b: fs.cat([f"{b}/d/a.csv", f"{b}/d/gone"], on_error="omit"),
     "open": lambda fs, b: fs.read_text(f"{b}/d/a.csv"),
     "mapper": lambda fs, b: ("a.csv" in fs.get_mapper(f"{b}/d"), list(fs.get_mapper(f"{b}/d"))),
+    "mapper that omits": lambda fs, b: fs.get_mapper(f"{b}/d").getitems(["a.csv", "gone"], on_error="omit"),
 }
 WRITES = {
     "copy": lambda fs, b: fs.copy(f"{b}/d/*.csv", f"{b}/to/"),
@@ -138,6 +141,33 @@ def test_a_write_that_raises_nothing_has_done_all_of_its_work(trials):
     for name, call in WRITES.items():
         calm, *others = trials(call, writes=True)
         assert others == [calm] * len(others), name
+
+
+@pytest.mark.parametrize("change", [lambda mapper: mapper.clear(), lambda mapper: mapper.__delitem__("a"),
+                                    lambda mapper: mapper.pop("a")])
+def test_a_mapper_raises_the_error_of_a_removal(fs, bucket, monkeypatch, change):
+    async def refuse(*args, **kwargs):
+        raise PermissionError("injected")
+
+    mapper = pickle.loads(pickle.dumps(fs.get_mapper(f"{bucket}/d")))
+    mapper.clear()
+    mapper["a"] = b"data"
+    with monkeypatch.context() as patch, pytest.raises(PermissionError, match="injected"):
+        patch.setattr(S3FileSystem, "_bulk_delete", refuse)
+        change(mapper)
+    change(mapper)
+    assert list(mapper) == []
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="journal/bugs/python-mapper-hides-errors.md")
+def test_the_mapper_of_a_url_raises_it_too(cluster, bucket, monkeypatch):
+    async def refuse(*args, **kwargs):
+        raise PermissionError("injected")
+
+    mapper = fsspec.get_mapper(f"quarry://{bucket}/d", **cluster.options())
+    monkeypatch.setattr(S3FileSystem, "_bulk_delete", refuse)
+    with pytest.raises(PermissionError):
+        del mapper["a"]
 
 
 def test_a_key_that_a_batch_did_not_delete_is_an_error(fs, bucket, monkeypatch):

@@ -1,15 +1,16 @@
 """Moves and removals by a pattern, while another job writes."""
 
+import asyncio
 import errno
 import random
-from contextlib import suppress
+import time
 
 import pytest
 from cluster import KEY
 from s3fs import S3FileSystem
 from test_same_as_s3fs import WILDCARDS, namespace
 
-from quarry_meta import QuarryFileSystem
+from quarry_meta import QuarryFileSystem, _filesystem
 
 
 @pytest.fixture
@@ -105,6 +106,14 @@ def test_a_move_in_which_files_would_meet_is_refused(fs, bucket, other, targets)
     assert [other.read(key) for key in other.keys()] == sources
 
 
+@pytest.mark.parametrize("folder, recursive", [("d", True), ("d/", True), ("d", False)])
+def test_a_move_of_two_lists_refuses_a_folder(fs, bucket, other, folder, recursive):
+    other.write("a", "d/", "d/a")
+    with pytest.raises(IsADirectoryError, match="nothing was moved"):
+        fs.mv([f"{bucket}/a", f"{bucket}/{folder}"], [f"{bucket}/b", f"{bucket}/to"], recursive=recursive)
+    assert other.keys() == ["a", "d/", "d/a"]
+
+
 def test_a_removal_keeps_to_its_depth(fs, bucket, other):
     other.write("d/a", "d/e/a")
     fs.rm(f"{bucket}/d", recursive=True, maxdepth=1)
@@ -139,15 +148,67 @@ def test_a_removal_spares_what_came_after_a_listing(cluster, bucket, other, cach
         "in/1/new.csv", "in/2/mark", "in/2/new.csv", "in/3/new.csv"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="journal/bugs/python-wider-removal-takes-new-files.md")
-def test_a_removal_that_is_wider_than_the_glob_spares_what_came_later(fs, bucket, other):
-    other.write("in/1/_SUCCESS", "in/1/data")
-    fs.glob(f"{bucket}/in/*/_SUCCESS")
-    other.write("in/2/data")
-    with suppress(OSError):
-        fs.rm(f"{bucket}/in/*/*")
-    assert "in/2/data" in other.keys()
+@pytest.fixture(params=["small", "large"])
+def tree(request, monkeypatch):
+    if request.param == "large":
+        monkeypatch.setattr(_filesystem, "_KEYS_OF_A_SMALL_TREE", 1)
+
+
+def next_millisecond():
+    time.sleep(0.002)
+
+
+@pytest.mark.parametrize("glob, removal, recursive, left", [
+    ("in/*/_SUCCESS", "in/*/*", False, ["in/1/new", "in/2/new", "in/a.csv", "in/new", "in/old"]),
+    ("in/*/_SUCCESS", "in/1/*", False, ["in/1/new", "in/2/new", "in/a.csv", "in/new", "in/old"]),
+    ("in/*.csv", "in/*", False, ["in/1/_SUCCESS", "in/1/new", "in/1/old", "in/2/new", "in/new"]),
+    ("in/*.csv", "in/*", True, ["in/2/new", "in/new"]),
+    ("in/**/*.csv", "in/**", False, ["in/1/new", "in/2/new", "in/new"]),
+    ("in/**/*.csv", "in/2/*", False,
+     ["in/1/_SUCCESS", "in/1/new", "in/1/old", "in/a.csv", "in/new", "in/old"]),
+])
+def test_a_removal_that_is_wider_than_the_glob_spares_what_came_later(
+        fs, bucket, other, tree, glob, removal, recursive, left):
+    other.write("in/1/_SUCCESS", "in/1/old", "in/a.csv", "in/old")
+    fs.glob(f"{bucket}/{glob}")
+    next_millisecond()
+    other.write("in/1/new", "in/2/new", "in/new")
+    fs.glob(f"{bucket}/{glob}")
+    fs.rm(f"{bucket}/{removal}", recursive=recursive)
+    assert other.keys() == left
+
+
+def test_a_wider_removal_takes_a_newcomer_once_it_is_read_or_forgotten(fs, bucket, other, tree):
+    for deal_with in (fs.cat_file, fs.invalidate_cache, fs.cat_file):
+        other.write("in/a.csv", "in/old")
+        fs.glob(f"{bucket}/in/*.csv")
+        next_millisecond()
+        other.write("in/new")
+        deal_with(f"{bucket}/in/new")
+        fs.rm(f"{bucket}/in/*")
+        assert other.keys() == []
+
+
+@pytest.mark.parametrize("tree", ["small", pytest.param("large", marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/python-wider-removal-takes-new-files.md"))],
+    indirect=True)
+def test_a_wider_removal_spares_a_newcomer_with_an_earlier_time(cluster, fs, bucket, other, tree):
+    other.write("in/a.csv", "in/old")
+    fs.glob(f"{bucket}/in/*.csv")
+    cluster.put(bucket, [{"key": "in/new", "size": 0, "etag": "e", "modifiedMs": 1000}])
+    fs.rm(f"{bucket}/in/*")
+    assert other.keys() == ["in/new"]
+
+
+@pytest.mark.parametrize("tree", ["large"], indirect=True)
+def test_a_wider_removal_is_refused_if_no_listener_gives_the_times(fs, bucket, other, tree, monkeypatch):
+    other.write("in/a.csv", "in/old")
+    fs.glob(f"{bucket}/in/*.csv")
+    monkeypatch.setattr(fs, "_read", lambda bucket, read: asyncio.sleep(0))
+    with pytest.raises(OSError, match="nothing was removed"):
+        fs.rm(f"{bucket}/in/*")
+    fs.rm(f"{bucket}/in/*.csv")
+    assert other.keys() == ["in/old"]
 
 
 def test_a_file_that_only_a_later_listing_showed_is_removed_once_it_is_read(fs, bucket, other):

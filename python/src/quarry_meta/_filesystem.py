@@ -3,6 +3,7 @@
 import asyncio
 import os
 import re
+import time
 import weakref
 from bisect import bisect_left
 from collections import defaultdict
@@ -32,6 +33,7 @@ T = TypeVar("T")
 # split_path would take longer than the stat.
 _PATH_OF_A_FILE = re.compile(r"(?:(?:s3a?|quarry)://)?([^/:]+)/(.*[^/])", re.DOTALL)
 _name = itemgetter("name")
+_KEYS_OF_A_SMALL_TREE = 1000
 _process_of_loop: weakref.WeakKeyDictionary[asyncio.AbstractEventLoop, int] = weakref.WeakKeyDictionary()
 
 
@@ -242,17 +244,20 @@ class QuarryFileSystem(SparingFileSystem):
         is_one_listing = last == "*" and not has_magic(folder)
         is_plain = (all(pattern.split("/")) and "?versionId=" not in pattern and maxdepth is None
                     and kwargs.keys() <= {"refresh"})
-        matches = None
+        matches, began_ms = None, time.time_ns() // 1_000_000
         # A cache needs whole listings, and a node's pattern gives only the matches.
         if is_plain and not is_one_listing and not self.dircache.use_listings_cache:
             glob = Glob(bucket, pattern, only_directories=path.endswith("/"))
             matches = await self._read_whole(bucket, glob.prefix, glob.read)
+        is_of_node = matches is not None
         if matches is None:
             # Only "**" can match the folder at which a glob begins.
             matches = await super()._glob(path, maxdepth=maxdepth, detail=True, for_glob="**" not in pattern,
                                           **kwargs)
         if is_plain and not is_one_listing:
             await self._note_glob(whole + "/" * path.endswith("/"), matches, bool(kwargs.get("refresh")))
+        if is_of_node:
+            await self._note_tree(whole, matches, began_ms)
         # Without directories, a match may be a file that has a directory's name.
         if kwargs.get("withdirs", True) and not self.dircache.use_listings_cache:
             self._just_matched.add(matches)
@@ -302,6 +307,35 @@ class QuarryFileSystem(SparingFileSystem):
         # As in s3fs, an empty folder is not remembered, so a job may wait for its first files.
         if (notes := self._notes()) and (matches or await self._isdir(root)):
             notes.note_glob(root, pattern, _infos.by_parent(matches.values()), replace)
+
+    async def _note_tree(self, pattern: str, matches: dict[str, Info], began_ms: int) -> None:
+        """A node shows only the matches, and a later removal may be wider. This reads at most one page."""
+        root = root_of(pattern)
+        if not ((notes := self._notes()) and notes.needs_tree(root, pattern)):
+            return
+        bucket, _, key = root.partition("/")
+        page = await self._read(bucket, lambda caller: View(caller, bucket).page(
+            {"prefix": key and key + "/", "maxKeys": _KEYS_OF_A_SMALL_TREE}))
+        if page is None or page.continuation_token:
+            notes.note_tree(root, pattern, matches, began_ms)
+        elif page.objects:
+            notes.note_tree(root, pattern, (f"{bucket}/{found.key}" for found in page.objects), None)
+
+    async def _modified_ms(self, paths: list[str]) -> dict[str, int]:
+        keys: dict[str, list[str]] = defaultdict(list)
+        for bucket, _, key in (path.partition("/") for path in paths):
+            if key:
+                keys[bucket].append(key)
+        times = {}
+        for bucket in keys:
+            objects = await self._read(bucket, lambda caller: stat_many(caller, bucket, keys[bucket]))
+            if objects is None:
+                raise OSError(f"nothing was removed, since no listener tells which files of {bucket} arrived"
+                              " after the job's glob. Try again, name the files to remove, or call"
+                              " invalidate_cache() to remove all that match")
+            times.update({f"{bucket}/{key}": found.modified_ms
+                          for key, found in zip(keys[bucket], objects) if found})
+        return times
 
     def _is_cached(self, path: str) -> bool:
         return path in self.dircache or self._parent(path) in self.dircache

@@ -1,8 +1,9 @@
 """What a job's listings have shown it, by which a removal tells the files that came later."""
 
+import math
 import re
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 from operator import itemgetter
 
@@ -13,6 +14,7 @@ from ._infos import Info
 Types = dict[str, str]
 """The type of each of a folder's entries, by its path."""
 _name_and_type = itemgetter("name", "type")
+_EARLIER_TREES = 3
 
 
 @dataclass
@@ -32,17 +34,43 @@ class _Listing:
                 and bool(self.covers(path) or is_folder and self.covers(path + "/")))
 
 
+@dataclass
+class _Tree:
+    """What was there at a node's glob, matched or not, in the folders that s3fs would have listed for it."""
+
+    depth: float
+    """The most slashes that an entry of those folders has."""
+    present: set[str]
+    at_ms: int | None
+    """The glob's time, if the tree was too large to read, so that `present` has only the matches."""
+    forgotten: set[str] = field(default_factory=set)
+
+    def lacked(self, path: str) -> bool:
+        folder = _parent(path)
+        return (path not in self.present and folder in self.present and folder not in self.forgotten
+                and path.count("/") <= self.depth)
+
+    def completed_by(self, modified_ms: Mapping[str, int]) -> "_Tree":
+        if self.at_ms is None:
+            return self
+        older = _with_folders(path for path, ms in modified_ms.items() if ms <= self.at_ms)
+        return _Tree(self.depth, self.present | older, None, self.forgotten)
+
+
 class Listed:
     """As in s3fs's cache, a folder's first listing counts until it is forgotten. It answers no read."""
 
     def __init__(self) -> None:
         # By the folder at which they begin, and then by their pattern, which is empty for a whole folder.
         self._listings: dict[str, dict[str, _Listing]] = {}
+        # By the folder at which they begin.
+        self._trees: dict[str, list[_Tree]] = {}
         self._used: dict[str, set[str]] = defaultdict(set)
 
     def note_folder(self, folder: str, infos: list[Info], replace: bool) -> None:
         if replace:
             self._listings.get(folder, {}).pop("", None)
+            self._forget_in_trees(folder)
         if infos:
             self._note(folder, "", lambda path: _parent(path) == folder, {folder: infos})
 
@@ -50,7 +78,17 @@ class Listed:
         if replace:
             for folder in {root, *matches}:
                 self._listings.pop(folder, None)
+                self._trees.pop(folder, None)
+                self._forget_in_trees(folder)
         self._note(root, pattern, re.compile(glob_translate(pattern)).match, matches)
+
+    def needs_tree(self, root: str, pattern: str) -> bool:
+        return all(tree.forgotten or tree.depth < _depth(pattern) for tree in self._trees.get(root, ()))
+
+    def note_tree(self, root: str, pattern: str, paths: Iterable[str], at_ms: int | None) -> None:
+        """`paths` are all that are below `root`, or with `at_ms` only those that the glob matched then."""
+        tree = _Tree(_depth(pattern), _with_folders([root, *paths]), at_ms)
+        self._trees[root] = [*self._trees.get(root, [])[-_EARLIER_TREES:], tree]
 
     def _note(self, root: str, pattern: str, covers: Callable[[str], object],
               by_folder: Mapping[str, list[Info]]) -> None:
@@ -63,18 +101,20 @@ class Listed:
 
     def note_use(self, path: str) -> None:
         """The job has read, copied or written this file."""
-        if self._late_parts(path, ""):
+        if self._late_parts(path, "", self._trees) or self.undated([path]):
             self._used[_parent(path)].add(path)
 
     def forget(self, path: str | None) -> None:
         """This folder and those that hold it, or everything."""
         if path is None:
             self._listings.clear()
+            self._trees.clear()
             self._used.clear()
             return
         folders = [path, *_ancestors(path)]
         for depth, root in enumerate(folders, 1):
             self._used.pop(root, None)
+            self._forget_in_trees(root)
             listings = self._listings.get(root, {})
             listings.pop("", None)
             for listing in list(listings.values()):
@@ -84,14 +124,28 @@ class Listed:
             if not listings:
                 self._listings.pop(root, None)
 
-    def removable(self, root: str, paths: list[str]) -> list[str]:
+    def _forget_in_trees(self, folder: str) -> None:
+        for root in (folder, *_ancestors(folder)):
+            for tree in self._trees.get(root, ()):
+                tree.forgotten.add(folder)
+
+    def undated(self, paths: list[str]) -> list[str]:
+        """Those of which only their time can tell whether they came after a glob."""
+        return [path for path in paths
+                if any(tree.at_ms is not None and path not in tree.present
+                       for root in _ancestors(path) for tree in self._trees.get(root, ()))]
+
+    def removable(self, root: str, paths: list[str], modified_ms: Mapping[str, int]) -> list[str]:
         """Of a pattern's matches below `root`, all but the files that came after a listing and are unused.
 
         One that only a later listing has shown may or may not have been dealt with, so it is refused.
+        `modified_ms` has the times of the files that are `undated`.
         """
+        trees = {top: [tree.completed_by(modified_ms) for tree in self._trees.get(top, ())]
+                 for top in {folder for path in paths for folder in _ancestors(path)}}
         chosen = []
         for path in paths:
-            late = self._late_parts(path, root)
+            late = self._late_parts(path, root, trees)
             if not late or path in self._used.get(_parent(path), ()):
                 chosen.append(path)
             elif all(map(self._shown_type, late)) and self._shown_type(path) != "directory":
@@ -100,10 +154,11 @@ class Listed:
                               " invalidate_cache() to remove all that match")
         return chosen
 
-    def _late_parts(self, path: str, root: str) -> list[str]:
+    def _late_parts(self, path: str, root: str, trees: Mapping[str, Sequence[_Tree]]) -> list[str]:
         """Those of the path and its folders below `root` that a listing would have shown, if there."""
         return [part for part in (path, *_ancestors(path)) if len(part) > len(root)
-                and any(listing.lacked(part, part != path) for listing in self._above(part))]
+                and (any(listing.lacked(part, part != path) for listing in self._above(part))
+                     or any(tree.lacked(part) for top in _ancestors(part) for tree in trees.get(top, ())))]
 
     def _shown_type(self, path: str) -> str | None:
         folder = _parent(path)
@@ -114,6 +169,17 @@ class Listed:
         for root in _ancestors(path):
             if listings := self._listings.get(root):
                 yield from list(listings.values())  # A file that is closed forgets from its own thread.
+
+
+def _depth(pattern: str) -> float:
+    return math.inf if "**" in pattern else pattern.rstrip("/").count("/")
+
+
+def _with_folders(paths: Iterable[str]) -> set[str]:
+    found = set(paths)
+    for folder in set(map(_parent, found)):
+        found.update([folder, *_ancestors(folder)])
+    return found
 
 
 def _parent(path: str) -> str:

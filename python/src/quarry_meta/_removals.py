@@ -14,6 +14,7 @@ from fsspec.asyn import AsyncFileSystem, sync_wrapper
 from ._calls import in_parallel
 from ._endpoints import CALLS_IN_FLIGHT
 from ._globs import root_of
+from ._infos import Info
 from ._listed import Listed
 from ._strict import StrictFileSystem
 
@@ -99,10 +100,17 @@ class SparingFileSystem(StrictFileSystem):
             return []
         finally:
             _is_removing.reset(token)
-        chosen = self._listed.removable(root_of(path), found) if self._listed and has_magic(path) else found
+        if not (self._listed and has_magic(path)):
+            return found
+        modified_ms = await self._modified_ms(self._listed.undated(found))
+        chosen = self._listed.removable(root_of(path), found, modified_ms)
         if spared := len(found) - len(chosen):
             log.info("The removal of %s leaves %d that arrived since the job listed it", path, spared)
         return chosen
+
+    async def _modified_ms(self, paths: list[str]) -> dict[str, int]:
+        """The times of those that are files."""
+        raise NotImplementedError
 
     async def _mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None,
                   **kwargs: Any) -> None:
@@ -114,6 +122,8 @@ class SparingFileSystem(StrictFileSystem):
         pairs = list(dict.fromkeys((self._key_path(source), self._key_path(target))
                                    for source, target in plan.pairs))
         infos = await in_parallel(lambda pair: self._info(pair[0], refresh=True), pairs, CALLS_IN_FLIGHT)
+        if isinstance(path1, list) and isinstance(path2, list):
+            await self._refuse_folders([source for source, _ in pairs], infos, recursive)
         moves = [(source, target, None if source.endswith("/") else info.get("ETag"))
                  for (source, target), info in zip(pairs, infos)
                  if source != target and (info["type"] == "file" or source.endswith("/"))]
@@ -128,6 +138,15 @@ class SparingFileSystem(StrictFileSystem):
                           {source: etag for source, _, etag in moves}.items(), CALLS_IN_FLIGHT)
 
     mv = sync_wrapper(_mv)
+
+    async def _refuse_folders(self, sources: list[str], infos: list[Info], recursive: bool) -> None:
+        """fsspec expands neither of two lists, so it moves no file of a folder that they only name."""
+        for source, info in zip(sources, infos):
+            if info["type"] == "directory" and (recursive or not source.endswith("/")):
+                if left := set(await self._find(source)).difference(sources):
+                    raise IsADirectoryError(
+                        f"nothing was moved, since two lists must name each file, and {min(left)} is not"
+                        " named. Move each folder in a call of its own")
 
     def _key_path(self, path: str) -> str:
         """Keeps the slash at the end of a folder's marker."""

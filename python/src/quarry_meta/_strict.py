@@ -3,9 +3,11 @@
 import asyncio
 import errno
 from collections.abc import AsyncIterator
+from contextlib import suppress
 from typing import Any
 
 from fsspec.asyn import sync_wrapper
+from fsspec.mapping import FSMap
 from s3fs import S3FileSystem
 
 # A key may be allowed only one of these.
@@ -15,6 +17,34 @@ _PROBES_OF_A_BUCKET = {"head_bucket": {}, "get_bucket_location": {}, "list_objec
 def _omit_if_absent(error: OSError) -> None:
     if not isinstance(error, FileNotFoundError):
         raise error
+
+
+class _StrictMap(FSMap):  # type: ignore[misc]
+    """fsspec's takes any error for a missing key in these methods."""
+
+    def clear(self) -> None:
+        with suppress(FileNotFoundError):
+            self.fs.rm(self.root, True)
+            with suppress(FileExistsError):
+                self.fs.mkdir(self.root)
+
+    def getitems(self, keys: Any, on_error: str = "raise") -> Any:
+        if on_error in ("raise", "return"):
+            return super().getitems(keys, on_error)
+        found = super().getitems(keys, "return")
+        for data in found.values():
+            if isinstance(data, BaseException) and not isinstance(data, KeyError):
+                raise data
+        return {key: data for key, data in found.items() if not isinstance(data, KeyError)}
+
+    def __delitem__(self, key: str) -> None:
+        try:
+            self.fs.rm(self._key_to_str(key))
+        except self.missing_exceptions as error:
+            raise KeyError(key) from error
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return type(self), super().__reduce__()[1]
 
 
 class StrictFileSystem(S3FileSystem):  # type: ignore[misc]
@@ -37,6 +67,9 @@ class StrictFileSystem(S3FileSystem):  # type: ignore[misc]
         return reply
 
     call_s3 = sync_wrapper(_call_s3)
+
+    def get_mapper(self, root: str = "", *args: Any, **kwargs: Any) -> FSMap:
+        return _StrictMap(root, self, *args, **kwargs)
 
     async def _ls(self, path: str, detail: bool = False, refresh: bool = False,
                   versions: bool = False) -> Any:

@@ -32,6 +32,9 @@ class View:
             reply = await self._call(operation, fields, kind)
             yield reply
 
+    async def page(self, query: Fields) -> Page:
+        return await self._call("list", query, Page)
+
     async def first(self, query: Fields) -> Page:
         """A page with only the listing's first entry, if it has one."""
         page = Page()
