@@ -159,6 +159,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [Python's move of two lists skipped a folder, and said nothing](python-move-of-lists-skips-a-folder.md) |
+| narrowed | [Python's mapper took an error for a missing key](python-mapper-hides-errors.md) |
 | fixed | [A slow mirror or archiver stores a dispute as ended, though it goes on](slow-reader-stores-a-dispute-as-ended.md) |
 | fixed | [Reads of versions ignored `requiringCompleteBuckets()`](versions-ignore-a-required-mark.md) |
 | fixed | [A mirror that cannot read its archive confirms what the archiver disputed](unread-archive-confirms-a-drift.md) |
@@ -353,8 +355,11 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A run of large writes filled the smallest listener's heap](write-buffers-fill-the-smallest-heap.md) |
+| fixed | [A tenant's `compare` never ends after one of its buckets was deleted](tenants-compare-never-ends.md) |
+| fixed | [A read of many keys that began again also went on in its closed view](restarted-read-keeps-its-old-waits.md) |
 | fixed | [A listener in its first copy named no history](listener-in-its-first-copy-names-no-history.md) |
-| fixed | [DeleteObjects held more than it paid for](delete-objects-is-not-paid-for.md) |
+| narrowed | [DeleteObjects held more than it paid for](delete-objects-is-not-paid-for.md) |
 | fixed | [Reads that waited for the disk kept old write buffers, until the heap was full](waiting-reads-keep-write-buffers.md) |
 | fixed | [Each reading thread kept megabytes of its own](threads-keep-their-own-read-ahead.md) |
 | fixed | [A client kept refusing after the leftover listener among its seeds had stopped](stopped-leftover-keeps-a-client-refusing.md) |
@@ -526,7 +531,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 | fixed | [An export's long history cannot be imported](long-history-cannot-be-imported.md) |
 | fixed | [`import` leaves no room for rows that come later](import-leaves-no-room-for-versions.md) |
 | fixed | [Deletes ended a pin, with disk to spare](deletes-end-a-pin.md) |
-| fixed | [No audit ended below format level 4](audit-never-ends-below-level-4.md) |
+| narrowed | [No audit ended below format level 4](audit-never-ends-below-level-4.md) |
 | fixed | [Two tests of old releases could fail by chance](two-tests-of-old-releases-could-fail-by-chance.md) |
 | open | [A timeout hides the leader's reason](timeout-hides-the-leaders-reason.md) |
 | fixed | [`upgrade` named only some of the old nodes](upgrade-names-only-some-old-nodes.md) |

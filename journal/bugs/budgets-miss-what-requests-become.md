@@ -107,7 +107,7 @@ Whether the cut is needed once the later changes are made was not tried.
 ## A listener that died in a flood of bucket updates
 
 In one full run on crowded cores, `FloodsTest`'s listener ran out of heap while it applied updates of buckets' settings, after the floods of pinned reads. No dump was kept.
-Each reading thread [still kept its own read-ahead](threads-keep-their-own-read-ahead.md) then, and that run had 32 cores, so that is the likely cause. With it fixed, three runs of three on those cores passed. That does not prove it.
+We first blamed [each thread's read-ahead](threads-keep-their-own-read-ahead.md), since three runs passed once that was fixed. But the heap still stood at 54 to 58 of 61 MB in that flood, for [the write buffers](write-buffers-fill-the-smallest-heap.md).
 
 ## What remains
 

@@ -20,4 +20,4 @@ Independent model-run testing of the upgrade found both.
 - **A mark that came with its bucket counted as proved at any level.** A store of 0.5.0 may keep its own index, and could set it so. `upgrade --store` then passed it untried. Such a mark is now unproved below level 4, and from level 4 a program of 0.5.0 cannot set one. `upgrade --store` tries every mark, since 0.6.0 stored some as proved.
 - **At level 4, `upgrade --store` ignored its option,** and exited with 0. It now proves the marks there too.
 
-A repeated `upgrade --store` therefore begins again, which takes about five minutes for 40,000 marks. `MarksAtUpgradeTest` and `CompleteMarkTest` cover both.
+A repeated `upgrade --store` therefore begins again, which takes about five minutes for 40,000 marks. `MarksAtUpgradeTest`, `CompleteMarkTest` and `OldMarksTest` cover both.
