@@ -21,6 +21,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.follow.ClockWatch;
 import quarry.meta.follow.WallClock;
 import quarry.meta.follow.WitnessedTime.Dispute;
@@ -51,6 +52,13 @@ class WitnessedBillsTest {
 
   /** While it is, only the mirror's watch runs. */
   private boolean isInDatabase;
+
+  /** A second mirror, whose watch always runs. */
+  private @Nullable MirrorProcess standby;
+
+  private ClockWatch standbyWatch;
+  private boolean isStandbyInDatabase;
+  private long standbyErrorMs;
 
   private long trueMs = FakeCluster.START_MS;
   private long logMs;
@@ -186,6 +194,85 @@ class WitnessedBillsTest {
       rig.pollEvery(250, 20, requireNonNull(mirror));
 
       assertThat(checkExact()).contains(startOf(slowSinceMs) + PERIOD_MS);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "400, false, SQLITE",
+    "-400, false, SQLITE",
+    "-400, true, SQLITE",
+    "400, false, POSTGRES"
+  })
+  void aStandbyStoresADriftThatThePausedMirrorMissed(long driftMs, boolean hasWorked, Engine engine)
+      throws Exception {
+    try (Rig _ = open(engine);
+        Database database = new Database(rig.dialect())) {
+      startStandby(hasWorked);
+      run(45, 0);
+      long rightMs = startOf(trueMs) - PERIOD_MS;
+      MirrorProcess paused = mirror;
+      mirror = null;
+      isStandbyInDatabase = true;
+      run(60, driftMs);
+      long wrongMs = startOf(trueMs);
+      run(60, -driftMs);
+      mirror = paused;
+      // Nothing can tell of the drift until the standby has reached the database.
+      for (int second = 0; second < 33; second++) {
+        isStandbyInDatabase = second < 30;
+        tick(0);
+      }
+      run(45, 0);
+
+      assertThat(misdated).isNotEmpty();
+      assertThat(checkExact()).contains(rightMs, startOf(trueMs) - PERIOD_MS);
+      assertThat(requireNonNull(standby).warnings).anyMatch(line -> line.contains("differed"));
+
+      misdated.clear();
+      database.vouchForClocksSince(0);
+      run(15, 0);
+      assertThat(checkExact()).as("an operator's word lasts").contains(wrongMs);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/standby-drops-what-its-clock-saw.md",
+      withExceptions = AssertionError.class)
+  void aStandbyThatIsStillCutOffKeepsItsDriftFromBeingBilled() throws Exception {
+    try (Rig _ = open(Engine.SQLITE)) {
+      startStandby(false);
+      MirrorProcess paused = mirror;
+      mirror = null;
+      isStandbyInDatabase = true;
+      run(60, 400);
+      run(60, -400);
+      mirror = paused;
+      run(30, 0);
+
+      assertThat(checkExact()).isNotEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {60_000, -60_000})
+  void aStandbyWithAWrongClockStopsNoMeterAndOnlyDelaysBills(long wrongByMs) throws Exception {
+    try (Rig _ = open(Engine.SQLITE);
+        Database database = new Database(rig.dialect())) {
+      startStandby(false);
+      run(45, 0);
+      long sinceMs = startOf(trueMs);
+      standbyErrorMs = wrongByMs;
+      run(70, 0);
+      assertThat(rig.query("SELECT start_ms FROM billing_periods WHERE provisional = 1"))
+          .contains(Long.toString(startOf(trueMs) - 2 * PERIOD_MS));
+
+      standbyErrorMs = 0;
+      run(10, 0);
+      assertThat(database.vouchForClocksSince(sinceMs).isDisputed()).isFalse();
+      run(45, 0);
+      assertThat(checkExact()).contains(sinceMs, sinceMs + PERIOD_MS, startOf(trueMs) - PERIOD_MS);
     }
   }
 
@@ -349,6 +436,19 @@ class WitnessedBillsTest {
     }
   }
 
+  /** The one that is slow for a while leaves the work to the other. */
+  private void startStandby(boolean works) throws Exception {
+    WallClock clock = new WallClock(() -> Instant.ofEpochMilli(trueMs + standbyErrorMs));
+    standbyWatch = new ClockWatch(cluster, clock);
+    standby = rig.start(cluster, List.of()).withMeter(new PeriodLength(PERIOD_MS), archive, clock);
+    run(10, 0);
+    isInDatabase = works;
+    isStandbyInDatabase = !works;
+    run(10, 0);
+    isInDatabase = false;
+    isStandbyInDatabase = false;
+  }
+
   private void stopMirror() {
     if (mirror != null) {
       assertThat(mirror.failures).isEmpty();
@@ -359,20 +459,28 @@ class WitnessedBillsTest {
 
   private void run(int seconds, long driftMs) throws Exception {
     for (int second = 0; second < seconds; second++) {
-      trueMs += 1000;
-      errorMs += driftMs;
-      log(trueMs, trueMs + errorMs);
-      poll();
+      tick(driftMs);
       if (second % 10 == 0) {
         checkExact();
       }
     }
   }
 
+  private void tick(long driftMs) throws InterruptedException {
+    trueMs += 1000;
+    errorMs += driftMs;
+    log(trueMs, trueMs + errorMs);
+    poll();
+  }
+
   private void poll() throws InterruptedException {
     if (mirror != null) {
       watch.look();
       rig.pollEvery(250, isInDatabase ? 0 : 4, mirror);
+    }
+    if (standby != null) {
+      standbyWatch.look();
+      rig.pollEvery(0, isStandbyInDatabase ? 0 : 4, standby);
     }
   }
 

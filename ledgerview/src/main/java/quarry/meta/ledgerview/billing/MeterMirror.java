@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryException;
 import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.SourceReader;
+import quarry.meta.follow.WitnessedTime;
 import quarry.meta.ledgerview.mirror.Backlog;
 import quarry.meta.ledgerview.mirror.Chore;
 import quarry.meta.ledgerview.mirror.Generation;
@@ -114,10 +115,11 @@ public final class MeterMirror {
     }
     seen = progress.version();
     if (updater == null) {
-      outsideClock.goOnFrom(seen.index());
+      handOverFindings(seen.index());
     }
     if (updater == null && standby.mayWork(seen, nowMs)) {
       PeriodStore.Stored stored = store.load();
+      handOverFindings(stored.version().index());
       if (stored.damaged()) {
         events.warned("the stored meter is damaged, so the open period is measured again");
       }
@@ -137,6 +139,27 @@ public final class MeterMirror {
         withOwners(place, updater::setOwners);
       }
     }
+  }
+
+  /**
+   * Whichever mirror got to this index may have been paused while this one's clock disagreed. A
+   * dispute that it lacks makes it load the meter again. That takes findings up to a new index, so
+   * even a wrong clock cannot keep the meter from advancing.
+   */
+  private void handOverFindings(long index) {
+    // Reading first spares the working mirror a wait for the lock.
+    if (hasDisputesBeyond(WitnessedTime.NONE, index)
+        && hasDisputesBeyond(store.witnessed(), index)
+        && store.amendWitnessed(stored -> outsideClock.withDisputesThrough(stored, index))) {
+      events.warned(
+          "the log's time differed from what this machine's clock showed, so those periods are"
+              + " provisional. See \"A clock is wrong\" in the runbook");
+    }
+    outsideClock.goOnFrom(index);
+  }
+
+  private boolean hasDisputesBeyond(WitnessedTime known, long index) {
+    return !outsideClock.withDisputesThrough(known, index).equals(known);
   }
 
   /** A mirror that stands by does this too, since it may be the only one with the archive. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
 import quarry.meta.follow.WitnessedTime;
@@ -122,6 +123,9 @@ public interface PeriodStore {
 
   /** As of the last commit. Whatever else changes it also changes the version. */
   WitnessedTime witnessed();
+
+  /** Changes that from outside the meter, and returns whether the change made a difference. */
+  boolean amendWitnessed(UnaryOperator<WitnessedTime> change);
 
   /** The times that the committed resets went back to. */
   Set<Long> resetTimes();

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
@@ -318,6 +319,23 @@ final class SqlPeriodStore implements PeriodStore {
   @Override
   public WitnessedTime witnessed() {
     return own.transact(sql -> new WitnessedRows(sql).read());
+  }
+
+  @Override
+  public boolean amendWitnessed(UnaryOperator<WitnessedTime> change) {
+    return own.transact(
+        sql -> {
+          MeterRow.lock(sql);
+          WitnessedRows rows = new WitnessedRows(sql);
+          WitnessedTime stored = rows.read();
+          WitnessedTime next = change.apply(stored);
+          if (next.equals(stored)) {
+            return false;
+          }
+          LostRows.fenceMeter(sql);
+          rows.write(next);
+          return true;
+        });
   }
 
   @Override

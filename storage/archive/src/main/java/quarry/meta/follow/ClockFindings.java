@@ -2,6 +2,8 @@ package quarry.meta.follow;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
 import quarry.meta.follow.WitnessedTime.Dispute;
 
 /** The outcomes of comparisons, in the log's order, until a reader has stored them. Thread-safe. */
@@ -17,6 +19,9 @@ final class ClockFindings {
 
   private final Deque<Finding> waiting = new ArrayDeque<>();
   private final Deque<Finding> taken = new ArrayDeque<>();
+
+  /** The log's time at the last agreement that was dropped, or 0. */
+  private long droppedAgreementMs;
 
   /** The first and the last of a run of like findings always stay, since they bound a dispute. */
   synchronized void add(long index, long entryMs, boolean agrees) {
@@ -61,7 +66,35 @@ final class ClockFindings {
     return later.isDisputed() ? all.with(new Dispute(lastMs + 1, Dispute.OPEN)) : all;
   }
 
+  /**
+   * A dispute that is stored reaches to another clock's agreements, so one with all of the same
+   * findings in it needs no widening.
+   */
+  synchronized WitnessedTime withDisputesThrough(WitnessedTime stored, long index) {
+    List<Finding> passed =
+        Stream.concat(taken.stream(), waiting.stream())
+            .takeWhile(finding -> finding.index <= index)
+            .toList();
+    if (passed.stream()
+        .allMatch(each -> each.agrees || stored.disputes(each.entryMs, each.entryMs + 1))) {
+      return stored;
+    }
+    // A clock that has never agreed says nothing of the time before its first finding.
+    WitnessedTime own =
+        WitnessedTime.NONE.agreedAt(
+            droppedAgreementMs == 0 ? passed.getFirst().entryMs : droppedAgreementMs);
+    for (Finding finding : passed) {
+      own = finding.addTo(own.atEntry(finding.entryMs));
+    }
+    WitnessedTime all = stored;
+    for (Dispute dispute : own.disputes()) {
+      all = all.with(dispute);
+    }
+    return all;
+  }
+
   synchronized void dropTaken() {
+    taken.forEach(this::drop);
     taken.clear();
   }
 
@@ -70,7 +103,11 @@ final class ClockFindings {
       waiting.addFirst(taken.removeLast());
     }
     while (!waiting.isEmpty() && waiting.getFirst().index <= index) {
-      waiting.removeFirst();
+      drop(waiting.removeFirst());
     }
+  }
+
+  private void drop(Finding finding) {
+    droppedAgreementMs = finding.agrees ? finding.entryMs : droppedAgreementMs;
   }
 }

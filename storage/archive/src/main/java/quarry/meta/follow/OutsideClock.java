@@ -38,6 +38,14 @@ public interface OutsideClock {
   /** The findings that the reader has taken are stored, and will not be needed again. */
   default void stored() {}
 
+  /**
+   * Adds the disputes that {@link #goOnFrom} would drop, unless they are stored. Another reader may
+   * have got that far without seeing them.
+   */
+  default WitnessedTime withDisputesThrough(WitnessedTime stored, long index) {
+    return stored;
+  }
+
   /** The reader starts again from what is stored, which covers the log up to this index. */
   default void goOnFrom(long index) {}
 

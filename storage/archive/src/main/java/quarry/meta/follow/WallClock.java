@@ -88,6 +88,11 @@ public final class WallClock implements OutsideClock {
   }
 
   @Override
+  public WitnessedTime withDisputesThrough(WitnessedTime stored, long index) {
+    return findings.withDisputesThrough(stored, index);
+  }
+
+  @Override
   public void stored() {
     findings.dropTaken();
   }

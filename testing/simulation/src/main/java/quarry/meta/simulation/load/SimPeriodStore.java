@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.follow.History;
 import quarry.meta.follow.WitnessedTime;
@@ -137,6 +138,12 @@ final class SimPeriodStore implements PeriodStore {
   @Override
   public WitnessedTime witnessed() {
     return witnessed;
+  }
+
+  @Override
+  public boolean amendWitnessed(UnaryOperator<WitnessedTime> change) {
+    WitnessedTime next = change.apply(witnessed);
+    return !next.equals(witnessed) && write(version, version.index(), () -> witnessed = next);
   }
 
   @Override
