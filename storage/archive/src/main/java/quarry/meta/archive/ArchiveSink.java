@@ -8,6 +8,7 @@ import quarry.meta.archive.BlockWriter.Encoded;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.Manifest;
+import quarry.meta.archive.wire.Witnessed;
 import quarry.meta.files.DurableFiles;
 
 /**
@@ -25,6 +26,17 @@ interface ArchiveSink extends Closeable {
 
   /** The manifest that was there when this was opened. */
   Optional<Manifest> found();
+
+  /** The last {@link #note} of the run that wrote that manifest, if this machine has it. */
+  default Witnessed foundNote() {
+    return Witnessed.getDefaultInstance();
+  }
+
+  /**
+   * Keeps this outside the archive, which may be slow or down. For any one thread. A folder has no
+   * quicker place than its manifest.
+   */
+  default void note(Witnessed witnessed) throws IOException {}
 
   long freeBytes() throws IOException;
 

@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.function.IOConsumer;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,7 @@ final class ArchiveWriter implements Closeable {
   /** When the manifest was read or last written, by the monotonic clock. */
   private long committedAtMs;
 
-  private @Nullable Witnessed witnessed;
+  private @Nullable Supplier<Witnessed> witnessed;
 
   ArchiveWriter(ArchiveSink sink, LongSupplier monotonicMs) {
     this.sink = sink;
@@ -53,13 +54,13 @@ final class ArchiveWriter implements Closeable {
     return archive;
   }
 
-  /** Every later manifest has this. */
-  void setWitnessed(Witnessed newest) {
+  /** Every later manifest asks this at the last moment, since its block may have taken long. */
+  void setWitnessed(Supplier<Witnessed> newest) {
     witnessed = newest;
   }
 
   private Manifest.Builder withWitnessed(Manifest.Builder manifest) {
-    return witnessed == null ? manifest : manifest.setWitnessed(witnessed);
+    return witnessed == null ? manifest : manifest.setWitnessed(witnessed.get());
   }
 
   Archive create(Cursor identity, NextBase first, ArchiveOptions options) throws IOException {
@@ -351,7 +352,7 @@ final class ArchiveWriter implements Closeable {
   }
 
   private Manifest.Builder edit() {
-    return withWitnessed(current().manifest.toBuilder());
+    return current().manifest.toBuilder();
   }
 
   private Archive commit(Manifest.Builder next) throws IOException {
@@ -360,7 +361,8 @@ final class ArchiveWriter implements Closeable {
 
   private Archive commit(Manifest.Builder next, IOConsumer<Manifest> step) throws IOException {
     long nowMs = monotonicMs.getAsLong();
-    Archive committed = new Archive(sink.store(), next.setSteadyMs(steadyMs(nowMs)).build());
+    Archive committed =
+        new Archive(sink.store(), withWitnessed(next).setSteadyMs(steadyMs(nowMs)).build());
     step.accept(committed.manifest);
     archive = committed;
     committedAtMs = nowMs;

@@ -30,7 +30,6 @@ import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.SessionSource;
 import quarry.meta.follow.Source;
 import quarry.meta.follow.WallClock;
-import quarry.meta.follow.WitnessedTime;
 import quarry.meta.protocol.wire.ChangePage;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.remote.BucketException;
@@ -72,7 +71,7 @@ public final class Archiver implements Closeable {
   private final GapFiller gaps;
   private final EarlierPins earlierPins;
   private final MissedDoubts missedDoubts;
-  private final ArchiverClock witness;
+  final ArchiverClock witness;
   private final Backoff baseRetry;
   private final Lag lag;
 
@@ -111,9 +110,8 @@ public final class Archiver implements Closeable {
     this.gaps = new GapFiller(writer, source, gapThread, monotonicMs);
     this.earlierPins = new EarlierPins(writer, source, gapThread, monotonicMs);
     this.missedDoubts = new MissedDoubts(writer, source, monotonicMs);
-    this.witness =
-        new ArchiverClock(clock, archive().map(Archive::witnessed).orElse(WitnessedTime.NONE));
-    writer.setWitnessed(witness.toStored());
+    this.witness = new ArchiverClock(clock, sink);
+    writer.setWitnessed(witness::toStored);
     this.monotonicMs = monotonicMs;
     this.baseRetry = new Backoff(BASE_RETRY_MS, LONGEST_BASE_RETRY_MS, monotonicMs);
     this.lag = new Lag(archive().map(this::lagAtStartMs).orElse(0L), monotonicMs);
@@ -263,7 +261,6 @@ public final class Archiver implements Closeable {
       unwrittenBytes += page.getSerializedSize();
     }
     witness.onRead(page, page.getLastIndex() >= reply.index());
-    writer.setWitnessed(witness.toStored());
     lag.onRead(askedAtMs, page.getLastIndex(), reply.index());
     return page.getLastIndex() < reply.index();
   }
@@ -288,6 +285,7 @@ public final class Archiver implements Closeable {
     if (watch != null) {
       // Not before, since its reads would tie the client to whichever history answers first.
       gapThread.execute(watch::repeat);
+      gapThread.execute(witness::keepNoting);
       watch = null;
     }
     LOG.info("Archiving cluster {} after {}", archive.clusterId(), archive.end());

@@ -1,7 +1,10 @@
 package quarry.meta.archive;
 
 import com.google.protobuf.ByteString;
+import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.archive.wire.Manifest;
@@ -13,23 +16,34 @@ import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.wire.ChangeEntry;
 import quarry.meta.protocol.wire.ChangePage;
 
-/** Checks the log's time against the archiver's clock, for the manifest. For one thread. */
+/** Checks the log's time against the archiver's clock, for the manifest. Thread-safe. */
 final class ArchiverClock {
   private static final Logger LOG = LoggerFactory.getLogger("archive");
 
+  private static final Duration NOTE_INTERVAL = Duration.ofMillis(500);
+
   private final OutsideClock clock;
+  private final ArchiveSink sink;
   private WitnessedTime witnessed;
 
   /** 0 until an entry with a time has been read. */
   private long lastEntryMs;
 
-  ArchiverClock(OutsideClock clock, WitnessedTime stored) {
+  /** Only for the thread that makes the notes. */
+  private List<Witnessed.Dispute> noted = List.of();
+
+  ArchiverClock(OutsideClock clock, ArchiveSink sink) {
     this.clock = clock;
-    this.witnessed = stored;
+    this.sink = sink;
+    WitnessedTime known = sink.found().map(ArchiverClock::in).orElse(WitnessedTime.NONE);
+    for (Dispute dispute : disputesIn(sink.foundNote())) {
+      known = known.with(dispute);
+    }
+    this.witnessed = known;
   }
 
   /** Takes each page that follows the archive's end. */
-  void onRead(ChangePage page, boolean isCaughtUp) {
+  synchronized void onRead(ChangePage page, boolean isCaughtUp) {
     WitnessedTime before = witnessed;
     for (ChangeEntry entry : page.getEntriesList()) {
       witnessed = clock.reached(witnessed, entry.getIndex() - 1);
@@ -54,12 +68,38 @@ final class ArchiverClock {
     }
   }
 
-  Witnessed toStored() {
+  synchronized Witnessed toStored() {
     Witnessed.Builder stored = Witnessed.newBuilder().setAgreedMs(witnessed.agreedMs());
-    for (Dispute dispute : clock.withLaterDisputes(witnessed).disputes()) {
+    // The next run has none of this one's findings. An ended part would outlast a step back.
+    for (Dispute dispute : clock.withLaterDisputes(witnessed).withOpenPartsJoined().disputes()) {
       stored.addDisputesBuilder().setFromMs(dispute.fromMs()).setToMs(dispute.toMs());
     }
     return stored.build();
+  }
+
+  /** For a thread of its own. Returns once that is interrupted. */
+  void keepNoting() {
+    try {
+      while (true) {
+        note();
+        Thread.sleep(NOTE_INTERVAL);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Keeps the disputes for the next run, since this one may die before its next manifest. */
+  void note() {
+    Witnessed now = toStored();
+    if (!now.getDisputesList().equals(noted)) {
+      noted = now.getDisputesList();
+      try {
+        sink.note(now);
+      } catch (IOException e) {
+        LOG.warn("Only the next manifest can keep the clock's disputes: {}", e.toString());
+      }
+    }
   }
 
   /** What a release before 0.6.0 archived counts as confirmed, as it did then. */
@@ -72,9 +112,12 @@ final class ArchiverClock {
               .orElse(0));
     }
     return new WitnessedTime(
-        manifest.getWitnessed().getAgreedMs(),
-        manifest.getWitnessed().getDisputesList().stream()
-            .map(each -> new Dispute(each.getFromMs(), each.getToMs()))
-            .toList());
+        manifest.getWitnessed().getAgreedMs(), disputesIn(manifest.getWitnessed()));
+  }
+
+  private static List<Dispute> disputesIn(Witnessed stored) {
+    return stored.getDisputesList().stream()
+        .map(each -> new Dispute(each.getFromMs(), each.getToMs()))
+        .toList();
   }
 }

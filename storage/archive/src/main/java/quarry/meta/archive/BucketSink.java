@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -13,10 +14,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.commons.io.function.IORunnable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import quarry.meta.archive.BlockWriter.Encoded;
 import quarry.meta.archive.wire.BaseFile;
 import quarry.meta.archive.wire.ChangeFile;
 import quarry.meta.archive.wire.Manifest;
+import quarry.meta.archive.wire.Witnessed;
 import quarry.meta.backup.WorkFolders;
 import quarry.meta.files.DurableFiles;
 import quarry.meta.files.FolderLock;
@@ -27,13 +31,15 @@ import quarry.meta.remote.Retries;
 
 /**
  * Writes an archive straight into a bucket, and waits while that is down. The local disk holds only
- * the base that is being made.
+ * the base that is being made, and a {@link #note}.
  *
  * <p>A bucket has no locks, so archivers are fenced. The manifest is replaced only if it still has
  * the ETag that this run last saw, and a run's first manifest raises the epoch. Every other object
  * has an {@link ObjectName} and is written once. See journal/archive-in-a-bucket.md.
  */
 final class BucketSink implements ArchiveSink {
+  private static final Logger LOG = LoggerFactory.getLogger("archive");
+
   /** An archiver that has changes to write replaces the manifest several times within this. */
   private static final Duration WATCH = Duration.ofSeconds(5);
 
@@ -46,6 +52,7 @@ final class BucketSink implements ArchiveSink {
   private final ArchiveFolder work;
   private final FolderLock lock;
   private final DurableFiles disk;
+  private final Witnessed foundNote;
   private @Nullable String etag;
 
   // Guarded by this, since bases are staged on another thread.
@@ -89,6 +96,46 @@ final class BucketSink implements ArchiveSink {
     disk.createFolder(work.bases());
     this.lock = FolderLock.tryLock(work.lock()).orElseThrow(() -> busy(root));
     this.disk = lock.guard(disk);
+    this.foundNote =
+        found
+            .map(manifest -> readNote(noteFile(), manifest))
+            .orElse(Witnessed.getDefaultInstance());
+  }
+
+  private Path noteFile() {
+    return work.path().resolve("disputes");
+  }
+
+  /** That of an earlier run is stale: its open dispute may have ended long ago. */
+  private static Witnessed readNote(Path file, Manifest found) {
+    try {
+      Manifest note = Manifest.parseFrom(Files.readAllBytes(file));
+      if (note.getRunId() == found.getRunId()) {
+        return note.getWitnessed();
+      }
+    } catch (NoSuchFileException _) {
+      // No clock has disputed anything here.
+    } catch (IOException e) {
+      LOG.warn("The clock's last disputes cannot be read from {}: {}", file, e.toString());
+    }
+    return Witnessed.getDefaultInstance();
+  }
+
+  @Override
+  public Witnessed foundNote() {
+    return foundNote;
+  }
+
+  @Override
+  public void note(Witnessed witnessed) throws IOException {
+    Manifest note = Manifest.newBuilder().setRunId(runId).setWitnessed(witnessed).build();
+    disk.replace(
+        noteFile(),
+        work.path().resolve("disputes.next"),
+        out -> {
+          note.writeTo(out);
+          return note;
+        });
   }
 
   private static IOException busy(Remote root) {

@@ -76,6 +76,15 @@ public record WitnessedTime(long agreedMs, List<Dispute> disputes) {
     return isDisputed() ? this : with(new Dispute(agreedMs, Dispute.OPEN));
   }
 
+  /** Joins the open dispute to one that ends just before it. */
+  public WitnessedTime withOpenPartsJoined() {
+    return isDisputed()
+            && disputes.size() > 1
+            && disputes.get(disputes.size() - 2).toMs == disputes.getLast().fromMs - 1
+        ? with(new Dispute(disputes.getLast().fromMs - 1, Dispute.OPEN))
+        : this;
+  }
+
   /** For each entry that is read. Time that passes again after a reset needs a new agreement. */
   public WitnessedTime atEntry(long timeMs) {
     return timeMs > 0 && timeMs < agreedMs ? new WitnessedTime(timeMs, disputes) : this;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Random;
@@ -13,15 +15,18 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.follow.OutsideClock;
 import quarry.meta.follow.WallClock;
 import quarry.meta.protocol.ClockDoubt;
 import quarry.meta.protocol.ClockHistory;
+import quarry.meta.remote.Location.Remote;
 
 /** Errors that the voters cannot see, beside an archiver whose clock shows true time. */
 class WitnessedMomentsTest extends ArchiveFixture {
   private long trueMs = cluster.logTimeMs;
   private long errorMs;
+  private final ModelBucket bucket = new ModelBucket();
 
   /** That of the newest archiver. */
   private WallClock clock = new WallClock(InstantSource.system());
@@ -74,17 +79,96 @@ class WitnessedMomentsTest extends ArchiveFixture {
       run(archiver, 3, 0);
       long beforeMs = trueMs;
       long beforeIndex = cluster.index();
-      for (int second = 0; second < 100; second++) {
-        errorMs += second < 10 || second >= 90 ? 0 : second < 50 ? driftMs : -driftMs;
-        log();
-        clock.read(cluster.index(), cluster.logTimeMs);
-      }
+      watch(10, 0);
+      watch(40, driftMs);
+      watch(40, -driftMs);
+      watch(10, 0);
       Archive archive = run(archiver, 3, 0);
 
       assertThatThrownBy(() -> archive.indexAtMoment(beforeMs + 50_000))
           .hasMessageContaining("the archiver's clock");
       assertThat(archive.indexAtMoment(beforeMs + 5000)).isEqualTo(beforeIndex + 5);
       assertThat(archive.indexAtMoment(beforeMs + 95_000)).isEqualTo(beforeIndex + 95);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, -500})
+  void aDriftThatBeginsDuringABlockIsInItsManifest(long driftMs) throws IOException {
+    try (Archiver archiver = inBucket("first")) {
+      run(archiver, 3, 0);
+      log();
+      bucket.aroundWrite =
+          () -> {
+            bucket.aroundWrite = () -> {};
+            watch(30, driftMs);
+          };
+      archiver.step();
+    }
+
+    assertRestOfDriftIsRefused("second", driftMs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, -500})
+  void aDriftOutlivesAnArchiverThatDiesWhileItsBucketIsDown(long driftMs) throws IOException {
+    try (Archiver archiver = inBucket("first")) {
+      run(archiver, 3, 0);
+      watch(30, driftMs);
+      archiver.witness.note();
+    }
+
+    assertRestOfDriftIsRefused("first", driftMs);
+
+    // The note is still there, and must not open its dispute again.
+    long rightMs = trueMs;
+    long rightIndex = cluster.index();
+    try (Archiver archiver = inBucket("first")) {
+      assertThat(run(archiver, 3, 0).indexAtMoment(rightMs)).isEqualTo(rightIndex);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/killed-archiver-forgets-a-drift.md",
+      withExceptions = AssertionError.class)
+  void aDriftOutlivesTheLossOfTheMachineWhileItsBucketIsDown() throws IOException {
+    try (Archiver archiver = inBucket("first")) {
+      run(archiver, 3, 0);
+      watch(30, 500);
+      archiver.witness.note();
+    }
+
+    assertRestOfDriftIsRefused("second", 500);
+  }
+
+  @Test
+  void aDisputeThatWasStoredAheadOfTheArchiverCoversNoTimeAfterAStepBack() throws IOException {
+    try (Archiver archiver = inBucket("first")) {
+      run(archiver, 3, 0);
+      errorMs = 3_600_000;
+      watch(3, 0);
+      archiver.witness.note();
+    }
+    errorMs = 0;
+    log();
+    try (Archiver archiver = inBucket("first")) {
+      Archive archive = run(archiver, 10, 0);
+
+      assertThat(archive.witnessed().confirms(trueMs - 3000, trueMs - 1000)).isTrue();
+    }
+  }
+
+  /** The clocks come right before the next archiver starts. */
+  private void assertRestOfDriftIsRefused(String machine, long driftMs) throws IOException {
+    watch(5, 0);
+    long wrongMs = trueMs;
+    watch(30, -driftMs);
+    try (Archiver archiver = inBucket(machine)) {
+      Archive archive = run(archiver, 8, 0);
+
+      assertThatThrownBy(() -> archive.indexAtMoment(wrongMs))
+          .hasMessageContaining("the archiver's clock");
     }
   }
 
@@ -145,6 +229,22 @@ class WitnessedMomentsTest extends ArchiveFixture {
       catchUp(archiver);
     }
     return catchUp(archiver);
+  }
+
+  private Archiver inBucket(String machine) throws IOException {
+    Path scratch = Files.createDirectories(temp.resolve(machine));
+    BucketSink sink =
+        new BucketSink(new Remote(bucket, "meta"), scratch, NO_SYNCS, () -> {}, Runnable::run);
+    return archiver(sink, ArchiveOptions.UNCHANGED, Runnable::run);
+  }
+
+  /** Only the clock's own thread runs. */
+  private void watch(int seconds, long driftMs) {
+    for (int second = 0; second < seconds; second++) {
+      errorMs += driftMs;
+      log();
+      clock.read(cluster.index(), cluster.logTimeMs);
+    }
   }
 
   private void log() {
