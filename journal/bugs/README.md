@@ -159,6 +159,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| narrowed | [A mirror that stands by drops what its clock saw](standby-drops-what-its-clock-saw.md) |
+| narrowed | [An archiver that dies before its next manifest forgets a drift](killed-archiver-forgets-a-drift.md) |
 | fixed | [Python's move of two lists skipped a folder, and said nothing](python-move-of-lists-skips-a-folder.md) |
 | narrowed | [Python's mapper took an error for a missing key](python-mapper-hides-errors.md) |
 | fixed | [A slow mirror or archiver stores a dispute as ended, though it goes on](slow-reader-stores-a-dispute-as-ended.md) |
