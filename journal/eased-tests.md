@@ -173,3 +173,8 @@ We read each hunk that removed or changed a line of a test. Apart from `SmallDis
 | `HttpBudgetTest` | As exact, for a changed answer: a caller without a credential loses its connection after its body |
 | `VersionsModelTest` | It pages by a version's rank, so it no longer tries a bare null id |
 | The rig's `Tour` | Slightly narrower before an upgrade, where it probes the changes of one bucket and not of all. Release 0.5.0 takes no `knownKinds` |
+
+### `SparingTest` looked at one instant
+
+It required all four listeners to offer a checkpoint 17 s after the voters died. A change elsewhere moved its story: all four offered at 15.5 s, and the crowd then took one's places, so that one rightly offered no more.
+The test now requires each to offer within those same 17 s, and any that has stopped by then to send a checkpoint.

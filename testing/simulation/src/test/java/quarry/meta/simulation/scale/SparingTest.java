@@ -3,6 +3,7 @@ package quarry.meta.simulation.scale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static quarry.meta.simulation.world.World.SECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -34,8 +35,17 @@ class SparingTest {
     assertThat(serving).noneMatch(SparingTest::isOffering);
     assertThat(serving)
         .allMatch(node -> node.replica().status().counters().checkpointBytesSent() == 0);
-    cluster.world().runFor(4 * SECONDS);
-    assertThat(serving).allMatch(SparingTest::isOffering);
+    // An offer ends once the crowd has taken the listener's places, so each is watched for.
+    List<ModelNode> neverOffered = new ArrayList<>(serving);
+    for (int tenth = 0; tenth < 40; tenth++) {
+      cluster.world().runFor(SECONDS / 10);
+      neverOffered.removeIf(SparingTest::isOffering);
+    }
+    assertThat(neverOffered).isEmpty();
+    List<ModelNode> taken = serving.stream().filter(node -> !isOffering(node)).toList();
+    cluster.world().runFor(10 * SECONDS);
+    assertThat(taken)
+        .allMatch(node -> node.replica().status().counters().checkpointBytesSent() > 0);
   }
 
   @Test
