@@ -43,6 +43,7 @@ class SparingTest {
     }
     assertThat(neverOffered).isEmpty();
     List<ModelNode> taken = serving.stream().filter(node -> !isOffering(node)).toList();
+    assertThat(taken).hasSizeLessThanOrEqualTo(areBusy ? 1 : 0);
     cluster.world().runFor(10 * SECONDS);
     assertThat(taken)
         .allMatch(node -> node.replica().status().counters().checkpointBytesSent() > 0);
