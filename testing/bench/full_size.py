@@ -292,11 +292,11 @@ def add_step_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--rate-times", type=float, default=1, help="0.1 rehearses on a small machine")
 
 
-def parse_options() -> argparse.Namespace:
+def options_parser(description: str) -> argparse.ArgumentParser:
     def absolute(path: str) -> Path:
         return Path(path).resolve()
 
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("folder", type=absolute)
     parser.add_argument("rows", nargs="+", metavar="row")
     parser.add_argument("--build", type=absolute, default=CHECKOUT, help="a built checkout; default: this")
@@ -307,6 +307,11 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("--voter-data", type=absolute, help="another folder for the voters, such as a tmpfs")
     parser.add_argument("--base-port", type=int, default=7100, help="the first of 300, for a new folder")
     add_step_options(parser)
+    return parser
+
+
+def parse_options() -> argparse.Namespace:
+    parser = options_parser(__doc__)
     options = parser.parse_args()
     options.rows = [row for word in options.rows
                     for row in ("all own lone peak engines" if word == "reads" else word).split()]

@@ -51,6 +51,21 @@ def listener_mib(options: argparse.Namespace) -> int:
     return max(int(BYTES_PER_KEY * options.keys) >> 20, sum(heap_and_pool_mib(options)) + RUNTIME_MIB)
 
 
+@dataclass
+class Layout:
+    """Where the nodes run, and whether the voters have as little memory as the listener."""
+
+    listener: range
+    voters: list[range]
+    ledgerview: range
+    caps_voters: bool
+
+
+def usual_layout(for_writes: bool) -> Layout:
+    voters = [range(first, first + 4) for first in (4, 8, 12)]
+    return Layout(range(4 if for_writes else 2), voters, range(16, 18), for_writes)
+
+
 class Cluster:
     """The voters and listeners of one workload, in a folder that keeps their data."""
 
@@ -58,6 +73,7 @@ class Cluster:
         self.options, self.workload = options, workload
         self.folder: Path = options.folder / workload
         self.quarry = options.build / "quarry-meta"
+        self.bench = CHECKOUT / "quarry-meta"
         self.database = self.folder / "views.db"
         self.heap_mib, self.pool_mib = heap_and_pool_mib(options)
         divisor = min(MAX_DIVISOR, round(self.heap_mib / (FULL_HEAP_MIB * options.keys / FULL_KEYS)))
@@ -130,22 +146,22 @@ class Cluster:
         node.start(capped=capped, env={
             "QUARRY_META_JAVA_OPTS": f"-Xmx{heap_mib}m -Xms{heap_mib}m {flags} {extra}"})
 
-    def serve(self, measured: bool = True, **shape: object) -> None:
+    def serve(self, measured: bool = True, layout: Layout | None = None, **shape: object) -> None:
         """Starts what is not running, and waits until the listeners serve their own ranges."""
-        def on(first: int, last: int) -> str:
-            return cores(first, last) if measured else cores(0, 31)
+        def on(span: range) -> str:
+            return cores(span[0], span[-1]) if measured else cores(0, 31)
 
-        for_writes, fleet = bool(shape.get("for_writes")), shape.get("fleet")
+        layout, fleet = layout or usual_layout(bool(shape.get("for_writes"))), shape.get("fleet")
         if self.shape is None:
             self.first = self.listener(1, 1) if shape.get("auditing") else self.listener(1)
             self.others = self.copy_first() if fleet else []
         self.shape = shape
         absent = f"-Dquarry.absentListeners={0 if fleet else FLEET - 1}"
-        for place, voter in enumerate(self.voters):
-            self.start(voter, on(4 + 4 * place, 7 + 4 * place), for_writes, VOTER_HEAP_MIB, absent)
+        for voter, span in zip(self.voters, layout.voters):
+            self.start(voter, on(span), layout.caps_voters, VOTER_HEAP_MIB, absent)
         listeners = [self.first, *self.others]
         for node in listeners:
-            own = on(0, 3 if for_writes else 1) if node is self.first else cores(8, 17)
+            own = on(layout.listener) if node is self.first else cores(8, 17)
             self.start(node, own, measured, self.heap_mib, f"{self.listener_flags} {absent}")
         for node in listeners:
             node.await_metric("ready")
@@ -155,7 +171,7 @@ class Cluster:
         while 1.01 * before < (before := sum(node.metric("pool_used_bytes") for node in listeners)):
             time.sleep(1.5)
         if self.workload == "iceberg" and not self.ledgerview:
-            self.start_ledgerview(on(16, 17))
+            self.start_ledgerview(on(layout.ledgerview))
 
     def start_ledgerview(self, on: str) -> None:
         with open(self.folder / "ledgerview.log", "ab") as log:
@@ -204,7 +220,7 @@ class Cluster:
 
     def generator(self, *arguments: object) -> list[object]:
         keys = [] if "--keys" in arguments else ["--keys", self.options.keys]
-        return [CHECKOUT / "quarry-meta", "bench", *self.target, "--json", "--steps", *keys,
+        return [self.bench, "bench", *self.target, "--json", "--steps", *keys,
                 "--workload", self.workload, "--timeline", self.folder / "timeline.csv", *arguments]
 
     def disk_bytes(self) -> int:
@@ -252,7 +268,7 @@ class Step:
 
 
 class Generator:
-    """This checkout's 'bench', which stays warm from one step to the next."""
+    """A 'bench' that stays warm from one step to the next."""
 
     def __init__(self, cluster: Cluster, on: str, *arguments: object):
         self.cluster, self.arguments = cluster, arguments
