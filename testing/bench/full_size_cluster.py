@@ -30,7 +30,7 @@ VOTER_HEAP_MIB, VOTER_FIXED_MIB = 2048, 2816
 MAX_DIVISOR = 50
 NO_AUDIT_MS, SETTLING_SECONDS = 10**10, 10
 # With too few keys, a listener never keeps any.
-RANGES_SECONDS = 120
+RANGES_SECONDS, READY_SECONDS = 120, 300
 COUNTERS = ("reads_total", "refused_reads_total", "pages_read_total", "store_written_bytes_total",
             "cpu_seconds_total")
 PORTS = {"mix": 0, "engines": 100, "iceberg": 200}
@@ -74,6 +74,7 @@ class Cluster:
         self.folder: Path = options.folder / workload
         self.quarry = options.build / "quarry-meta"
         self.bench = CHECKOUT / "quarry-meta"
+        self.voter_arguments: list[str] = []
         self.database = self.folder / "views.db"
         self.heap_mib, self.pool_mib = heap_and_pool_mib(options)
         divisor = min(MAX_DIVISOR, round(self.heap_mib / (FULL_HEAP_MIB * options.keys / FULL_KEYS)))
@@ -143,7 +144,7 @@ class Cluster:
         """LISTENER_JAVA_OPTS and VOTER_JAVA_OPTS add flags, such as a profiler's."""
         extra = os.environ.get("VOTER_JAVA_OPTS" if node in self.voters else "LISTENER_JAVA_OPTS", "")
         node.cores = on
-        node.start(capped=capped, env={
+        node.start(*self.voter_arguments * (node in self.voters), capped=capped, env={
             "QUARRY_META_JAVA_OPTS": f"-Xmx{heap_mib}m -Xms{heap_mib}m {flags} {extra}"})
 
     def serve(self, measured: bool = True, layout: Layout | None = None, **shape: object) -> None:
@@ -164,7 +165,7 @@ class Cluster:
             own = on(layout.listener) if node is self.first else cores(8, 17)
             self.start(node, own, measured, self.heap_mib, f"{self.listener_flags} {absent}")
         for node in listeners:
-            node.await_metric("ready")
+            node.await_metric("ready", most_seconds=READY_SECONDS)
             node.await_metric("kept_ranges", int(self.options.pool_times == 1), RANGES_SECONDS)
         # A listener owns its ranges once it has loaded them, and the directory has said so.
         before = 0.0
@@ -213,7 +214,7 @@ class Cluster:
 
     def settle(self) -> None:
         """Keeps a step that overloaded the listener from spoiling the next."""
-        self.first.await_metric("ready")
+        self.first.await_metric("ready", most_seconds=READY_SECONDS)
         limit = time.monotonic() + SETTLING_SECONDS
         while self.first.metric("merge_backlog_ratio") and time.monotonic() < limit:
             time.sleep(0.2)

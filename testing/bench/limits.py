@@ -51,7 +51,7 @@ def scratch_cluster(options: argparse.Namespace, workload: str) -> Iterator[Clus
     shutil.copytree(options.folder / workload, folder / workload, copy_function=link_or_copy)
     os.sync()
     with closing(Cluster(argparse.Namespace(**vars(options) | {"folder": folder}), workload)) as cluster:
-        cluster.bench = cluster.quarry
+        cluster.bench, cluster.voter_arguments = cluster.quarry, ["--moved"]
         yield cluster
 
 
@@ -102,6 +102,7 @@ def away(cluster: Cluster, generator: Generator, reads: int) -> str:
     ready = cluster.first.await_metric("ready")
     serving_from = math.floor(time.monotonic() - began)
     result = generator.result()
+    generator.process.communicate()  # The timeline is written after the result.
     with open(cluster.folder / "timeline.csv") as file:
         slowest = [float(second["read_max_ms"]) for second in csv.DictReader(file)]
     return (f"away: ready after {ready:.1f} s; slowest read {ms(max(slowest[serving_from:]))} from then,"
