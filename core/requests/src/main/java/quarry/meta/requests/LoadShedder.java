@@ -1,7 +1,6 @@
 package quarry.meta.requests;
 
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.call.Call;
@@ -30,9 +29,7 @@ final class LoadShedder {
 
   private static final Reply LATE =
       Replies.overloaded("this node has more reads than it can answer");
-  private static final Reply MERGING = Replies.overloaded("this node's merges are behind");
 
-  private final BooleanSupplier areMergesBehind;
   private final RequestCounters counters;
 
   /** In {@link Call#work}. */
@@ -47,16 +44,13 @@ final class LoadShedder {
 
   private long drainedAt;
 
-  LoadShedder(BooleanSupplier areMergesBehind, RequestCounters counters) {
-    this.areMergesBehind = areMergesBehind;
+  LoadShedder(RequestCounters counters) {
     this.counters = counters;
   }
 
   /** Judges a read whose turn has come. Returns null if it is to be answered. */
   @Nullable Reply refusalOf(Call read, long waitedNanos, long nowNanos) {
-    Reply refusal =
-        waitedNanos > MAX_WAIT_NANOS ? LATE : areMergesBehind.getAsBoolean() ? MERGING : null;
-    if (refusal == null) {
+    if (waitedNanos <= MAX_WAIT_NANOS) {
       return null;
     }
     long drained = (nowNanos - drainedAt) / NANOS_PER_DRAINED_WORK;
@@ -70,6 +64,6 @@ final class LoadShedder {
     }
     credit -= price;
     counters.refusedReads.add(read.size());
-    return refusal;
+    return LATE;
   }
 }

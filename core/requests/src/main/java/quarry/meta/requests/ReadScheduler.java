@@ -82,9 +82,7 @@ public final class ReadScheduler {
     this.gate = gate;
     this.readers = readers;
     this.parked = new ParkedReads(loop, gate, requestCheck, this::onFresh, counters);
-    this.turns =
-        new LoopTurns(
-            loop, new LoadShedder(() -> loopReader().areMergesBehind(), counters), this::onTurn);
+    this.turns = new LoopTurns(loop, new LoadShedder(counters), this::onTurn);
     this.withinLagLimit = () -> gate.isServing() ? null : Freshness.LAGGING;
     this.tellHistory = (call, reply) -> HistoryGuard.told(call, gate, reply);
     this.toChanges =

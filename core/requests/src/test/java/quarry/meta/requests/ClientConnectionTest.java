@@ -68,8 +68,7 @@ class ClientConnectionTest {
 
   @Test
   void aConnectionIsNotReadWhileManyReadsAwaitTheirCredentialsTurn() throws IOException {
-    route =
-        new LoopTurns(socket, new LoadShedder(() -> false, new RequestCounters()), atWorkers::add);
+    route = new LoopTurns(socket, new LoadShedder(new RequestCounters()), atWorkers::add);
     for (int sent = 0; sent <= atWorkers.size() + LoopTurns.CROWDED_READS; sent++) {
       assertThat(socket.reading).isTrue();
       send(LIST);
@@ -89,8 +88,7 @@ class ClientConnectionTest {
       value = "journal/bugs/processor-shared-by-connection.md",
       withExceptions = AssertionError.class)
   void noConnectionOfACredentialIsReadWhileManyOfItsReadsAwaitItsTurn() throws IOException {
-    route =
-        new LoopTurns(socket, new LoadShedder(() -> false, new RequestCounters()), atWorkers::add);
+    route = new LoopTurns(socket, new LoadShedder(new RequestCounters()), atWorkers::add);
     HandSocket second = new HandSocket();
     ConnectionBudget ofSecond = budget.open("caller", second);
     assertThat(held.admitClient("hog") && ofSecond.admitClient("hog")).isTrue();

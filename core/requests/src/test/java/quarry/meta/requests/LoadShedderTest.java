@@ -10,7 +10,7 @@ import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 
-/** A loop whose merges are behind, at about half of its capacity. */
+/** A loop whose reads have waited too long, at about half of its capacity. */
 class LoadShedderTest {
   private static final long NANOS_PER_WORK = 5000;
   private static final int ROUNDS = 20_000;
@@ -18,7 +18,7 @@ class LoadShedderTest {
   private final Call light = call(Request.newBuilder().setStat(Stat.getDefaultInstance()));
   private final Call heavy =
       call(Request.newBuilder().setListObjects(ListObjects.getDefaultInstance()));
-  private final LoadShedder shedder = new LoadShedder(() -> true, new RequestCounters());
+  private final LoadShedder shedder = new LoadShedder(new RequestCounters());
   private long now;
 
   /** A client that has been refused sends one read at a time, and the others go on with batches. */
@@ -51,8 +51,16 @@ class LoadShedderTest {
     assertThat((double) refused / ROUNDS).isBetween(0.05, 0.1);
   }
 
+  @Test
+  void aLightLoadLosesNoRead() {
+    for (int round = 0; round < ROUNDS; round++) {
+      assertThat(isRefused(light)).isFalse();
+      now += 20 * NANOS_PER_WORK;
+    }
+  }
+
   private boolean isRefused(Call read) {
-    boolean isRefused = shedder.refusalOf(read, 0, now) != null;
+    boolean isRefused = shedder.refusalOf(read, LoadShedder.MAX_WAIT_NANOS + 1, now) != null;
     now += NANOS_PER_WORK * read.work();
     return isRefused;
   }

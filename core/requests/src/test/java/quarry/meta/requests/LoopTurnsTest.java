@@ -29,10 +29,8 @@ class LoopTurnsTest {
   private final HandLoop loop = new HandLoop();
   private final List<Call> passed = new ArrayList<>();
   private final List<Reply> refused = new ArrayList<>();
-  private boolean areMergesBehind;
   private final LoopTurns turns =
-      new LoopTurns(
-          loop, new LoadShedder(() -> areMergesBehind, new RequestCounters()), passed::add);
+      new LoopTurns(loop, new LoadShedder(new RequestCounters()), passed::add);
 
   @Test
   void aHundredConnectionsOfOneCredentialGetWhatAnothersOneGets() {
@@ -87,21 +85,6 @@ class LoopTurnsTest {
 
     assertThat(refused).hasSize(5000).allMatch(reply -> reply.getCause() == Cause.OVERLOADED);
     assertThat(connection.share.awaitsTurn()).isFalse();
-  }
-
-  @Test
-  void whileMergesAreBehindOnlyAHeavyLoadLosesReads() {
-    areMergesBehind = true;
-    for (long gapNanos : new long[] {100_000, 2_000}) {
-      assertThat(refused).isEmpty();
-      for (Call read : new Connection("").reads(STAT, 10_000)) {
-        turns.accept(read);
-        loop.nanos += gapNanos;
-        loop.fireTimers();
-      }
-    }
-
-    assertThat(refused).hasSizeBetween(500, 1000);
   }
 
   @Test

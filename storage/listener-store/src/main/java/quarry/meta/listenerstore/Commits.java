@@ -74,8 +74,8 @@ final class Commits {
     return inHand.stream().noneMatch(change -> change.claim.meets(claim));
   }
 
-  int countInHand() {
-    return inHand.size();
+  boolean isMerging() {
+    return inHand.stream().anyMatch(change -> change.column != null);
   }
 
   boolean isFlushing() {

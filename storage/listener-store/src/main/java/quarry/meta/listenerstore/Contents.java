@@ -27,7 +27,7 @@ final class Contents {
 
   private final AtomicReference<@Nullable WriteBuffer> next = new AtomicReference<>();
 
-  private RunSet runs;
+  private volatile RunSet runs;
   private volatile int fullBuffers;
   private volatile long filledBytes;
   private volatile int filledKeys;
@@ -41,25 +41,20 @@ final class Contents {
     buffers.push(newBuffer());
   }
 
-  /** Returns how many bytes the rows took. */
-  synchronized long add(List<Row> rows) {
-    long before = filledBytes;
+  synchronized void add(List<Row> rows) {
     buffers.getFirst().add(rows);
     filledBytes = buffers.getFirst().bytes();
     filledKeys = buffers.getFirst().keys();
-    return filledBytes - before;
   }
 
   /** As {@link #add}, a sixteenth at a time, and removes each part. No view falls in between. */
-  synchronized long drain(List<Row> rows) {
+  synchronized void drain(List<Row> rows) {
     int partSize = Math.ceilDiv(rows.size(), 16);
-    long added = 0;
     while (!rows.isEmpty()) {
       List<Row> part = rows.subList(0, Math.min(partSize, rows.size()));
-      added += add(part);
+      add(part);
       part.clear();
     }
-    return added;
   }
 
   /** How full the newest buffer is: 1 or more when it should be ended. */
@@ -121,7 +116,7 @@ final class Contents {
   }
 
   /** The runs may be closed at any moment, except within {@link Commits#alone}. */
-  synchronized RunSet runs() {
+  RunSet runs() {
     return runs;
   }
 

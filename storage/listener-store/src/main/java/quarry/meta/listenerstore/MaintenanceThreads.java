@@ -1,63 +1,72 @@
 package quarry.meta.listenerstore;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Does a store's background work, on one of two threads. The node gives {@code merge} a low
- * priority, so a burst of reads can starve it, and a thread cannot raise its priority again. So
- * {@code urgent-merge} takes over whenever waiting would cost reads more than the work does, and
- * pays any {@link MergeDebt} that is overdue. Where there are cores to spare, helpers merge other
- * key ranges while those two fall behind. See journal/merging-on-several-cores.md.
+ * Does all of a store's background work, on as many cores as its {@link RunStore#debt} calls for.
+ *
+ * <p>The node gives {@code merge} threads a low priority, so they take only what reads leave. A
+ * thread cannot raise its priority again, so each has an {@code urgent-merge} twin, which takes its
+ * place while the store {@link RunStore#isAwaited}. See journal/following-the-log.md.
  */
 public final class MaintenanceThreads implements AutoCloseable {
+  static final int MAX_WORKERS = 5;
+
+  /** A run takes some 20 MiB of heap for its hashes, and a tenth of the heap at worst. */
+  private static final long HEAP_BYTES_PER_FURTHER_WORKER = 224 << 20;
+
+  /** The cores that work with no debt. Each buffer of debt adds one. */
+  private static final double MIN_CORES = 0.25;
+
   private static final long IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private static final long IDLE_NANOS_WHEN_BEHIND = TimeUnit.MILLISECONDS.toNanos(1);
-
-  /** A helper's run takes some 20 MiB of heap for its hashes, and a tenth of the heap at worst. */
-  private static final long HEAP_BYTES_PER_HELPER = 224 << 20;
-
-  /** The share of a core that it takes with a whole buffer's time left. */
-  private static final double MIN_DUTY = 0.25;
-
-  /** At this {@link RunStore#urgency} it stops resting. */
-  private static final double FULL_DUTY_URGENCY = 0.75;
+  /** Between a worker's looks for a merge that the others' merges leave free. */
+  private static final long RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** A longer step has waited for the disk or a core, which was rest enough. */
   private static final long MAX_STEP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private final RunStore store;
   private final Consumer<Throwable> onFailure;
-  private final int helpers;
-  private final MergeDebt debt = new MergeDebt();
+  private final List<Worker> workers;
   private volatile boolean closed;
 
   public MaintenanceThreads(RunStore store, Consumer<Throwable> onFailure) {
-    this(store, helpersThatFit(), onFailure);
+    this(store, workersThatFit(), onFailure);
   }
 
-  MaintenanceThreads(RunStore store, int helpers, Consumer<Throwable> onFailure) {
+  MaintenanceThreads(RunStore store, int count, Consumer<Throwable> onFailure) {
     this.store = store;
-    this.helpers = helpers;
     this.onFailure = onFailure;
-    repeat("merge", this::stepAtLeisure);
-    repeat("urgent-merge", this::stepIfUrgent);
-    // With a low priority, a starved helper would hold up the flush that waits for its merge.
-    IntStream.rangeClosed(1, helpers).forEach(helper -> repeat("urgent-merge", () -> help(helper)));
+    this.workers =
+        IntStream.range(0, count)
+            .boxed()
+            .flatMap(number -> Stream.of(new Worker(number, false), new Worker(number, true)))
+            .toList();
+    store.setWorkers(count);
+    store.leaveWorkTo(this::wake);
+    workers.forEach(worker -> worker.thread.start());
+    repeating("preload", this::preload).start();
   }
 
-  /** One core is for the first merge, and one for applying the log and answering reads. */
-  private static int helpersThatFit() {
+  private static int workersThatFit() {
     Runtime runtime = Runtime.getRuntime();
-    long fit =
-        Math.min(runtime.availableProcessors() - 2, runtime.maxMemory() / HEAP_BYTES_PER_HELPER);
-    return Math.clamp(fit, 0, RunStore.MAX_HELPERS);
+    long fit = 1 + runtime.maxMemory() / HEAP_BYTES_PER_FURTHER_WORKER;
+    return Math.clamp(Math.min(runtime.availableProcessors(), fit), 1, MAX_WORKERS);
   }
 
-  private void repeat(String name, Runnable step) {
+  /** Returns how much of its time a worker should work. An urgent one never rests. */
+  static double shareOf(int worker, double debt, boolean isUrgent) {
+    double share = Math.clamp(MIN_CORES + debt - worker, 0, 1);
+    return isUrgent ? Math.ceil(share) : share;
+  }
+
+  private Thread repeating(String name, Runnable step) {
     Runnable loop =
         () -> {
           try {
@@ -70,60 +79,62 @@ public final class MaintenanceThreads implements AutoCloseable {
             }
           }
         };
-    Thread.ofPlatform().name(name).daemon().start(loop);
+    return Thread.ofPlatform().name(name).daemon().unstarted(loop);
   }
 
-  /**
-   * Rests between steps: most while the write buffer is empty, and not at all once that is nearly
-   * full. It stands aside for urgent work, which would otherwise wait for each of its slow steps.
-   */
-  private void stepAtLeisure() {
-    long start = System.nanoTime();
-    boolean worked = !store.isAwaited() && step();
-    LockSupport.parkNanos(worked ? restAfter(System.nanoTime() - start) : idleNanos());
-  }
-
-  /**
-   * Filling the pool after a start is urgent too: each page that reads miss costs ten times more.
-   */
-  private void stepIfUrgent() {
-    long nanosLeft = debt.nanosLeft(System.nanoTime());
-    boolean merged = (store.isAwaited() || nanosLeft <= 0) && step();
-    if (!store.preload() && !merged) {
-      LockSupport.parkNanos(Math.min(idleNanos(), nanosLeft));
+  /** Never at leisure: each page that reads miss costs ten times more. */
+  private void preload() {
+    if (!store.preload()) {
+      LockSupport.parkNanos(IDLE_NANOS);
     }
   }
 
-  private void help(int helper) {
-    if (!store.help(helper)) {
-      LockSupport.parkNanos(idleNanos());
+  private void wake() {
+    for (Worker worker : workers) {
+      if (worker.isIdle && worker.share() > 0) {
+        LockSupport.unpark(worker.thread);
+      }
     }
   }
 
-  private boolean isHelped() {
-    return helpers > 0 && store.needsHelp();
-  }
-
-  private long idleNanos() {
-    return isHelped() ? IDLE_NANOS_WHEN_BEHIND : IDLE_NANOS;
-  }
-
-  private boolean step() {
-    long start = System.nanoTime();
-    boolean worked = store.maintain();
-    long now = System.nanoTime();
-    debt.onStep(worked, Math.min(now - start, MAX_STEP_NANOS), now);
-    return worked;
-  }
-
-  private long restAfter(long workedNanos) {
-    double duty = MIN_DUTY + (1 - MIN_DUTY) * store.urgency() / FULL_DUTY_URGENCY;
-    return isHelped() ? 0 : (long) (Math.min(workedNanos, MAX_STEP_NANOS) * (1 / duty - 1));
-  }
-
-  /** Asks them to stop. Closing the store waits for the step in progress. */
+  /** Asks them to stop. Closing the store waits for the steps in progress. */
   @Override
   public void close() {
     closed = true;
+    store.leaveWorkTo(null);
+  }
+
+  private final class Worker {
+    final int number;
+    final boolean isUrgent;
+    final Thread thread;
+    volatile boolean isIdle;
+
+    Worker(int number, boolean isUrgent) {
+      this.number = number;
+      this.isUrgent = isUrgent;
+      this.thread = repeating(isUrgent ? "urgent-merge" : "merge", this::step);
+    }
+
+    double share() {
+      return store.isAwaited() == isUrgent ? shareOf(number, store.debt(), isUrgent) : 0;
+    }
+
+    void step() {
+      double share = share();
+      long start = System.nanoTime();
+      if (share > 0 && store.maintain(number)) {
+        long worked = Math.min(System.nanoTime() - start, MAX_STEP_NANOS);
+        wake();
+        LockSupport.parkNanos(Math.min((long) (worked * (1 / share - 1)), IDLE_NANOS));
+      } else if (share > 0 && (isUrgent || store.debt() > 0)) {
+        wake();
+        LockSupport.parkNanos(RETRY_NANOS);
+      } else {
+        isIdle = true;
+        LockSupport.parkNanos(IDLE_NANOS);
+        isIdle = false;
+      }
+    }
   }
 }

@@ -2,12 +2,16 @@ package quarry.meta.listenerstore;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,26 +36,19 @@ import quarry.meta.namespace.store.StoreView;
 
 /**
  * An {@link OrderedStore} of sorted runs in one folder. It keeps no log, because the Raft log plays
- * that part. Somebody should call {@link #maintain} in the background. If nobody keeps up, the
- * writer does that work itself, so nothing here ever waits for another thread to start.
+ * that part. While it has {@link MaintenanceThreads}, only they flush and merge. Without them,
+ * whoever needs that work done does it.
  */
 public final class RunStore implements OrderedStore {
   private static final Logger LOG = LoggerFactory.getLogger(RunStore.class);
 
-  /** How many merges may go on beside those of {@link #maintain}. */
-  public static final int MAX_HELPERS = 4;
-
-  /** One flush may set off more merges than fit in before the next, even at a low write rate. */
-  private static final int FLUSHES_BEHIND_FOR_HELP = 3;
-
   /** Enough for the indexes that a scan passes through. */
   private static final long READ_ONLY_POOL_BYTES = 1 << 20;
 
-  /** A writer that is ahead of the merges takes a step for this many bytes, or some 30 changes. */
-  private static final int BYTES_PER_STEP_WHEN_BEHIND = 4096;
+  /** The background threads hear of each such part of a buffer that fills. */
+  private static final int PARTS_OF_A_BUFFER = 20;
 
-  /** Until its last buffer is this full, it leaves that to others: reads wait for the writer. */
-  private static final double WRITER_HELPS_FROM = 0.5;
+  private static final long POLL_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   /** The flush of a full buffer gives way to reads until the next one is this full. */
   private static final double FLUSH_IS_URGENT_FROM = 0.5;
@@ -66,9 +63,6 @@ public final class RunStore implements OrderedStore {
    */
   public record Usage(long liveBytes, long deadBytes, long writtenBytes, long changes) {}
 
-  /** The lock is held for each step. Fair, so that a checkpoint or a close gets its turn. */
-  private record Worker(Maintenance maintenance, ReentrantLock lock) {}
-
   private final Folder folder;
   private final Preload preload;
   private final ReadAhead readAhead;
@@ -76,16 +70,18 @@ public final class RunStore implements OrderedStore {
   private final Contents contents;
   private final LastingViews lasting;
   private final Commits commits;
+  private final JobPlanner planner;
+  private final Maintenance maintenance;
   private final boolean readOnly;
 
-  // Locks are taken in this order: the main worker's, a helper's, and that of the commits.
-  private final Worker main;
-  private final List<Worker> workers;
+  /** Each step and checkpoint shares it, so that closing can wait for them. */
+  private final ReadWriteLock inUse = new ReentrantReadWriteLock();
 
+  private final AtomicInteger waiting = new AtomicInteger();
   private final AtomicBoolean flushWanted = new AtomicBoolean();
   private final AtomicLong changes = new AtomicLong();
   private volatile @Nullable StoreException failure;
-  private volatile long awaitedBuffers;
+  private volatile @Nullable Runnable wakeThreads;
   private volatile boolean closed;
 
   private RunStore(
@@ -116,15 +112,8 @@ public final class RunStore implements OrderedStore {
     }
     this.lasting = new LastingViews(contents, limits);
     this.commits = new Commits(folder, contents, files);
-    this.workers =
-        IntStream.rangeClosed(0, MAX_HELPERS)
-            .mapToObj(
-                i ->
-                    new Maintenance(
-                        i == 0, commits, folder, pool, limits, contents, files, lasting))
-            .map(maintenance -> new Worker(maintenance, new ReentrantLock(true)))
-            .toList();
-    this.main = workers.getFirst();
+    this.planner = new JobPlanner(commits, folder, pool, limits, contents, files, lasting);
+    this.maintenance = new Maintenance(planner);
   }
 
   /** Durably makes an empty store in a folder that holds none. */
@@ -181,19 +170,20 @@ public final class RunStore implements OrderedStore {
       RunWriter.checkSizes(row.key().length, row.value() == null ? 0 : row.value().length);
     }
     int count = rows.size();
-    long added = drains ? contents.drain(rows) : contents.add(rows);
-    changes.addAndGet(count);
-    // Slowing down early spares the writer a pause as long as a whole flush.
-    for (long left = added;
-        left > 0 && isBehind() && contents.fill() > WRITER_HELPS_FROM;
-        left -= BYTES_PER_STEP_WHEN_BEHIND) {
-      maintain();
+    int partsBefore = (int) (contents.fill() * PARTS_OF_A_BUFFER);
+    if (drains) {
+      contents.drain(rows);
+    } else {
+      contents.add(rows);
     }
-    if (contents.fill() >= 1) {
-      while (isBehind()) {
-        maintain();
-      }
+    changes.addAndGet(count);
+    double fill = contents.fill();
+    if (fill >= 1) {
+      awaitWhile(this::isBehind);
       contents.endBuffer();
+    }
+    if ((int) (fill * PARTS_OF_A_BUFFER) > partsBefore) {
+      wakeThreads();
     }
   }
 
@@ -212,9 +202,7 @@ public final class RunStore implements OrderedStore {
     }
     checkWritable();
     contents.endBuffer();
-    while ((contents.fullBuffers() > 0 || main.maintenance.keepsBuffersForPins()) && !closed) {
-      maintain();
-    }
+    awaitWhile(() -> contents.fullBuffers() > 0 || planner.keepsBuffersForPins());
     return true;
   }
 
@@ -258,35 +246,36 @@ public final class RunStore implements OrderedStore {
 
   /**
    * Takes one step of a flush, merge or deletion: a fraction of a millisecond, or a few syncs.
-   * Returns false if there was nothing to do. It also finishes what helpers have begun. Any thread.
+   * Returns false if there was nothing to do that another thread is not doing. Any thread.
    */
   public boolean maintain() {
-    contents.prepareNextBuffer();
-    if (contents.fullBuffers() == 0 && flushWanted.getAndSet(false)) {
-      contents.endBuffer();
+    return maintain(0);
+  }
+
+  /** For the worker with that number. See {@link Maintenance#step}. */
+  boolean maintain(int worker) {
+    if (worker == 0) {
+      contents.prepareNextBuffer();
+      if (contents.fullBuffers() == 0 && flushWanted.getAndSet(false)) {
+        contents.endBuffer();
+      }
     }
-    return step(main, true)
-        || workers.stream().anyMatch(each -> each.maintenance.hasJob() && step(each, false));
+    return work(() -> files.deleteUnused() || maintenance.step(worker));
   }
 
-  /**
-   * As {@link #maintain}, and beside it, for one of the helpers that count from 1. It starts a
-   * merge only while the store {@link #needsHelp}.
-   */
-  public boolean help(int helper) {
-    Worker worker = workers.get(helper);
-    boolean mayStart = needsHelp();
-    return (mayStart || worker.maintenance.hasJob()) && step(worker, mayStart);
+  /** See {@link Maintenance#setWorkers}. */
+  void setWorkers(int workers) {
+    maintenance.setWorkers(workers);
   }
 
-  /** For tests. A flush counts too. */
-  int mergesInHand() {
-    return commits.countInHand();
+  /** Leaves all background work to the threads that this wakes, or with null takes it back. */
+  void leaveWorkTo(@Nullable Runnable wake) {
+    wakeThreads = wake;
   }
 
-  /** Whether one merge at a time is not keeping up. Any thread. */
-  public boolean needsHelp() {
-    return isAwaited() || main.maintenance.flushesBehind() >= FLUSHES_BEHIND_FOR_HELP;
+  /** For tests. */
+  int jobsInHand() {
+    return maintenance.count();
   }
 
   /**
@@ -294,12 +283,12 @@ public final class RunStore implements OrderedStore {
    * oldest release beside it can read. Any thread.
    */
   public void followFormatLevel(IntSupplier level) {
-    workers.forEach(worker -> worker.maintenance.follow(level));
+    planner.follow(level);
   }
 
   /** While the disk is short, merges free even a few deleted rows. Any thread. */
   public void setShortOfSpace(boolean isShort) {
-    workers.forEach(worker -> worker.maintenance.setShortOfSpace(isShort));
+    planner.setShortOfSpace(isShort);
   }
 
   /**
@@ -309,31 +298,31 @@ public final class RunStore implements OrderedStore {
     return work(preload::step);
   }
 
-  /** How soon {@link #maintain} must catch up: 0 with a whole buffer's time left, 1 with none. */
-  public double urgency() {
-    return Math.min(1, contents.fill());
+  /**
+   * How far the background work is behind: the buffers that have been written since the oldest
+   * flush became due whose merges have not caught up. Any thread.
+   */
+  double debt() {
+    long ended = contents.flushedBuffers() + contents.fullBuffers();
+    return Math.max(0, ended - planner.settledAt() - 1 + Math.min(1, contents.fill()));
   }
 
   /**
    * Whether somebody is, or soon will be, waiting for {@link #maintain}. It turns true while there
-   * is still time to flush before the {@link #backlog} reaches 1.
+   * is still time to flush before the {@link #backlog} reaches 1. Any thread.
    */
-  public boolean isAwaited() {
+  boolean isAwaited() {
     return isBehind()
-        || contents.flushedBuffers() < awaitedBuffers
+        || waiting.get() > 0
         || (contents.fullBuffers() > 0
-            && (main.maintenance.isOverdue() || contents.fill() > FLUSH_IS_URGENT_FROM));
+            && (planner.isOverdue() || contents.fill() > FLUSH_IS_URGENT_FROM));
   }
 
-  /** Makes every write so far durable, and does the work for that on this thread. Any thread. */
+  /** Makes every write so far durable. Any thread. */
   public void flush() {
     checkWritable();
     long wanted = contents.endBuffer();
-    awaitedBuffers = wanted;
-    while (contents.flushedBuffers() < wanted) {
-      maintain();
-      checkWritable();
-    }
+    awaitWhile(() -> contents.flushedBuffers() < wanted);
   }
 
   /**
@@ -341,13 +330,13 @@ public final class RunStore implements OrderedStore {
    * flush. Returns its files, as {@link #describe} would. Any thread.
    */
   public List<FileInfo> checkpoint(Folder target) {
-    main.lock.lock();
+    inUse.readLock().lock();
     try {
       return commits.alone(() -> link(target));
     } catch (IOException e) {
       throw StoreFailures.of("write a checkpoint", e);
     } finally {
-      main.lock.unlock();
+      inUse.readLock().unlock();
     }
   }
 
@@ -376,8 +365,7 @@ public final class RunStore implements OrderedStore {
 
   /** Writes what it can. Rows that are lost to a failure are still in the log. */
   @Override
-  public void close() {
-    main.lock.lock();
+  public synchronized void close() {
     try {
       if (!closed && !readOnly && failure == null) {
         flush();
@@ -386,30 +374,46 @@ public final class RunStore implements OrderedStore {
       LOG.warn("The newest rows were not flushed, and will be applied again: {}", e.getMessage());
     } finally {
       closed = true;
-      workers.forEach(RunStore::stop);
+      release();
+    }
+  }
+
+  /** Waits for the steps in progress, which are the last. */
+  private void release() {
+    inUse.writeLock().lock();
+    try {
+      maintenance.endJobs();
       files.closeAll();
       readAhead.clear();
-      main.lock.unlock();
+    } finally {
+      inUse.writeLock().unlock();
     }
   }
 
-  /** Waits for its step in progress, which is its last. */
-  private static void stop(Worker worker) {
-    worker.lock.lock();
+  private void awaitWhile(BooleanSupplier isPending) {
+    if (!isPending.getAsBoolean()) {
+      return;
+    }
+    waiting.incrementAndGet();
     try {
-      worker.maintenance.endJobs();
+      do {
+        checkHealthy();
+        if (wakeThreads() || !maintain()) {
+          LockSupport.parkNanos(POLL_NANOS);
+        }
+      } while (isPending.getAsBoolean());
     } finally {
-      worker.lock.unlock();
+      waiting.decrementAndGet();
     }
   }
 
-  private boolean step(Worker worker, boolean mayStart) {
-    worker.lock.lock();
-    try {
-      return work(() -> worker.maintenance.step(mayStart));
-    } finally {
-      worker.lock.unlock();
+  /** Returns false if it has none. */
+  private boolean wakeThreads() {
+    Runnable wake = wakeThreads;
+    if (wake != null) {
+      wake.run();
     }
+    return wake != null;
   }
 
   private interface Step {
@@ -417,6 +421,7 @@ public final class RunStore implements OrderedStore {
   }
 
   private boolean work(Step step) {
+    inUse.readLock().lock();
     try {
       if (closed || readOnly) {
         return false;
@@ -427,6 +432,12 @@ public final class RunStore implements OrderedStore {
       StoreException stopped = StoreFailures.ofAny("merge", e);
       failure = stopped;
       throw stopped;
+    } catch (Error e) {
+      // Its job will never end, so nobody may go on waiting for that.
+      failure = new StoreException("the store could not merge: " + e, false, e);
+      throw e;
+    } finally {
+      inUse.readLock().unlock();
     }
   }
 

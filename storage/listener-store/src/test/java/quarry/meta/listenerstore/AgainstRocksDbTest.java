@@ -44,20 +44,20 @@ class AgainstRocksDbTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyAnswerIsTheSame(int seed) throws RocksDBException {
-    run(seed, 0);
+    run(seed, 1);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
-  void everyAnswerIsTheSameWhileHelpersMerge(int seed) throws RocksDBException {
-    run(seed, RunStore.MAX_HELPERS);
+  void everyAnswerIsTheSameWithSeveralWorkers(int seed) throws RocksDBException {
+    run(seed, MaintenanceThreads.MAX_WORKERS);
   }
 
-  private void run(int seed, int helpers) throws RocksDBException {
+  private void run(int seed, int workers) throws RocksDBException {
     try (Options options = new Options().setCreateIfMissing(true);
         RocksDB rocks = RocksDB.open(options, directory.toString());
         WriteOptions unlogged = new WriteOptions().setDisableWAL(true)) {
-      new Trial(seed, rocks, unlogged).run(seed % 4 * 100, helpers);
+      new Trial(seed, rocks, unlogged).run(seed % 4 * 100, workers);
     }
   }
 
@@ -86,14 +86,15 @@ class AgainstRocksDbTest {
       store = RunStore.open(folder, pool, limits, random::nextLong);
     }
 
-    void run(int raisedAt, int helpers) throws RocksDBException {
+    void run(int raisedAt, int workers) throws RocksDBException {
       for (int step = 0; step < 300; step++) {
         level = step == raisedAt ? FormatLevel.NEWEST : level;
         store.followFormatLevel(() -> level);
+        store.setWorkers(workers);
         write(changes.batch());
         for (int i = random.nextInt(random.nextBoolean() ? 3 : 200); i > 0; i--) {
-          int worker = helpers == 0 ? 0 : random.nextInt(helpers + 1);
-          var _ = worker > 0 ? store.help(worker) : store.preload() || store.maintain();
+          int worker = workers == 1 ? 0 : random.nextInt(workers);
+          var _ = (worker == 0 && store.preload()) || store.maintain(worker);
         }
         open(random.nextInt(6) == 0);
         compare(held.getLast());

@@ -116,7 +116,7 @@ class DeepStoreTest {
       store.write(changes(0, KEYS, 1));
     }
     assertThat(store.backlog()).isLessThan(1);
-    assertThat(store.urgency()).isLessThan(0.6);
+    assertThat(store.debt()).isLessThan(0.6);
   }
 
   /** Unless it is kept up, only the writer merges, and only when it must. */

@@ -34,13 +34,8 @@ class MergeBacklogTest {
   }
 
   @Test
-  void itRefusesSomeOfASurgeOfReads() {
-    assertThat(surge()).contains(ErrorCode.UNAVAILABLE);
-  }
-
-  @Test
-  void itLeavesNoReadOfASurgeUnanswered() {
-    assertThat(surge()).hasSize(SURGE_READS).isSubsetOf(ErrorCode.OK, ErrorCode.UNAVAILABLE);
+  void itAnswersEveryReadOfASurgeWhileItFollowsTheLog() {
+    assertThat(surge()).hasSize(SURGE_READS).containsOnly(ErrorCode.OK);
   }
 
   private List<ErrorCode> surge() {

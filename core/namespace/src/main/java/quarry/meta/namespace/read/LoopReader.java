@@ -77,12 +77,6 @@ public final class LoopReader {
     return backlog() > BEHIND;
   }
 
-  /** Whether the store's writer has to wait for merges. */
-  public boolean areMergesBehind() {
-    Reads reads = host.reads();
-    return reads != null && reads.areMergesBehind();
-  }
-
   /**
    * Answers a quick read that names no pin, from a state no older than the present one.
    *

@@ -77,10 +77,6 @@ public final class Reads {
     return state.views().acquire();
   }
 
-  boolean areMergesBehind() {
-    return state.store().backlog() >= 1;
-  }
-
   Tokens tokens() {
     return tokens;
   }

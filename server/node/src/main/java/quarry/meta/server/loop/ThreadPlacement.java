@@ -90,7 +90,7 @@ public final class ThreadPlacement {
    * would inherit that. {@code credentials} and {@code disk-space} may start it, so are not here.
    */
   private static final List<String> BESIDE_LOOPS =
-      List.of(REQUEST_LOOPS, "urgent-merge", "bulk", "changes", COMPILER, "C1 Compiler");
+      List.of(REQUEST_LOOPS, "urgent-merge", "preload", "bulk", "changes", COMPILER, "C1 Compiler");
 
   private record Slice(int micros, List<String> namePrefixes) {}
 

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -17,6 +19,11 @@ public final class MemoryFolder implements Folder {
   /** Told of every change before it is made, so that it can fail one. */
   public interface Faults {
     void beforeChange() throws IOException;
+
+    /** In its place, before a file or the folder is synced. */
+    default void beforeSync() throws IOException {
+      beforeChange();
+    }
   }
 
   /** Its bytes are replaced, never changed, so copies can share them. */
@@ -33,6 +40,7 @@ public final class MemoryFolder implements Folder {
   private final Map<String, File> files = new TreeMap<>();
   private final Map<String, File> durable = new TreeMap<>();
   private final List<Consumer<Map<String, File>>> unsynced = new ArrayList<>();
+  private final Set<File> unclosed = ConcurrentHashMap.newKeySet();
   private volatile Faults faults = () -> {};
   private volatile long capacity = Long.MAX_VALUE;
 
@@ -66,6 +74,10 @@ public final class MemoryFolder implements Folder {
 
   public synchronized long usedBytes() {
     return files.values().stream().mapToLong(file -> file.bytes.length).sum();
+  }
+
+  public int openWriters() {
+    return unclosed.size();
   }
 
   /** Inverts one bit of a file where it lies, so that open readers see it. */
@@ -113,6 +125,7 @@ public final class MemoryFolder implements Folder {
     }
     File file = new File(new byte[0], 0);
     change(names -> names.put(name, file));
+    unclosed.add(file);
     return new Writer() {
       @Override
       public void append(byte[] bytes, int length) throws IOException {
@@ -129,14 +142,16 @@ public final class MemoryFolder implements Folder {
 
       @Override
       public void sync() throws IOException {
-        faults.beforeChange();
+        faults.beforeSync();
         synchronized (MemoryFolder.this) {
           file.synced = file.bytes.length;
         }
       }
 
       @Override
-      public void close() {}
+      public void close() {
+        unclosed.remove(file);
+      }
     };
   }
 
@@ -177,7 +192,7 @@ public final class MemoryFolder implements Folder {
 
   @Override
   public synchronized void sync() throws IOException {
-    faults.beforeChange();
+    faults.beforeSync();
     unsynced.forEach(change -> change.accept(durable));
     unsynced.clear();
   }

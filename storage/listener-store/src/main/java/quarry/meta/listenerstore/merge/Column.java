@@ -80,7 +80,7 @@ public final class Column {
             .allMatch(below -> below.size() <= RunBoundaries.MAX_RUNS_BELOW + 1);
   }
 
-  long bytes() {
+  public long bytes() {
     return bytes;
   }
 

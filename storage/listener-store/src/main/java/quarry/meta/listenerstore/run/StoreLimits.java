@@ -13,7 +13,7 @@ package quarry.meta.listenerstore.run;
  */
 public record StoreLimits(
     long bufferBytes, long runBytes, int pageRows, int deadRows, long spareBytes) {
-  /** Beside the one being filled. With this many, the writer does the merging itself. */
+  /** Beside the one being filled. With this many, the writer waits once that one is full too. */
   public static final int MAX_FULL_BUFFERS = 2;
 
   /** Larger buffers merge less, but a crash replays up to three, at about four seconds each. */

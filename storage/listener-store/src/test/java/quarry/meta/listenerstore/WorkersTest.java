@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static quarry.meta.listenerstore.MaintenanceThreads.MAX_WORKERS;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.listenerstore.io.DiskFolder;
 import quarry.meta.listenerstore.io.Folder;
 import quarry.meta.listenerstore.io.MemoryFolder;
@@ -34,9 +36,8 @@ import quarry.meta.namespace.store.StoreView;
 import quarry.meta.protocol.FormatLevel;
 
 /** Several merges at once, in a deep store that is always behind. */
-class HelpersTest {
+class WorkersTest {
   private static final int KEYS = 4000;
-  private static final StoreLimits LIMITS = new StoreLimits(4 << 10, 32 << 10, 8, 4, 0);
 
   /** Every batch writes its number here. */
   private static final byte[] BATCH = {'a'};
@@ -48,6 +49,8 @@ class HelpersTest {
   private final List<List<String>> states = new ArrayList<>();
 
   private final Random random = new Random(0);
+
+  private StoreLimits limits = new StoreLimits(4 << 10, 32 << 10, 8, 4, 0);
 
   @TempDir Path directory;
 
@@ -66,19 +69,18 @@ class HelpersTest {
           if (random.nextInt(200) == 0) {
             int flushed = number(store.getFlushed(BATCH));
             assertThat(checkedBatchOf(folder.crash(random))).isGreaterThanOrEqualTo(flushed);
-            crashesAmidMerges.addAndGet(store.mergesInHand() > 1 ? 1 : 0);
+            crashesAmidMerges.addAndGet(store.jobsInHand() > 1 ? 1 : 0);
           }
         });
     int mostMerges = 0;
 
     for (int step = 0; step < 150; step++) {
       store.write(batch());
-      // Some helpers stand still for long, in the middle of a merge.
-      int awake = 1 + step / 10 % RunStore.MAX_HELPERS;
+      // Some workers stand still for long, in the middle of a merge.
+      int awake = 1 + step / 10 % (MAX_WORKERS - 1);
       for (int i = random.nextInt(60); i > 0; i--) {
-        int worker = random.nextInt(awake + 1);
-        var _ = worker == 0 ? store.maintain() : store.help(worker);
-        mostMerges = Math.max(mostMerges, store.mergesInHand());
+        store.maintain(random.nextInt(awake + 1));
+        mostMerges = Math.max(mostMerges, store.jobsInHand());
       }
       try (StoreView view = store.view()) {
         assertThat(Changes.text(view)).isEqualTo(states.getLast());
@@ -89,42 +91,97 @@ class HelpersTest {
 
     assertThat(mostMerges).isGreaterThan(2);
     assertThat(crashesAmidMerges).hasValueGreaterThan(10);
-    assertThat(store.mergesInHand()).isZero();
-    assertThat(store.needsHelp()).isFalse();
+    assertThat(store.jobsInHand()).isZero();
+    assertThat(store.debt()).isZero();
     assertThat(folder.list()).hasSameSizeAs(RunStore.describe(folder));
   }
 
   @Test
-  void helpersDoNothingWhileMergesKeepUp() {
+  void whileMergesKeepUpThereIsNoDebt() {
     RunStore store = load(folder, FormatLevel.NEWEST);
     for (int step = 0; step < 100; step++) {
       store.write(batch());
-      do {
-        assertThat(store.help(1)).isFalse();
-      } while (store.maintain());
+      while (store.maintain()) {}
+      assertThat(store.debt()).isZero();
     }
   }
 
   @Test
-  void helpersStartNoMergeOnAShortDisk() {
+  void mergesThatAreBehindGetEveryCore() {
+    RunStore store = load(folder, FormatLevel.NEWEST);
+    IntStream.range(0, 100).forEach(_ -> store.write(batch()));
+
+    assertThat(MaintenanceThreads.shareOf(MAX_WORKERS - 1, store.debt(), false)).isOne();
+  }
+
+  @Test
+  void aFlushThatKeepsUpGetsAtMostOneCore() {
+    assertThat(MaintenanceThreads.shareOf(0, 0, false)).isBetween(0.1, 0.5);
+    assertThat(MaintenanceThreads.shareOf(0, 0, true)).isOne();
+    assertThat(MaintenanceThreads.shareOf(1, 0.7, true)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void noMoreRunsAreWrittenAtOnceThanThereAreWorkers(int workers) {
+    RunStore store = load(folder, FormatLevel.NEWEST);
+    store.setWorkers(workers);
+    AtomicInteger most = new AtomicInteger();
+    folder.setFaults(() -> most.accumulateAndGet(folder.openWriters(), Math::max));
+
+    writeAmidSteps(store, () -> {});
+
+    assertThat(most).hasValue(workers);
+  }
+
+  @Test
+  void aShortDiskHasOneMergeAtATime() {
     RunStore store = load(folder, FormatLevel.NEWEST);
     store.setShortOfSpace(true);
-    for (int step = 0; step < 100; step++) {
-      store.write(batch());
-      int before = store.mergesInHand();
-      while (store.help(1)) {
-        assertThat(store.mergesInHand()).isEqualTo(before);
-      }
-    }
-    assertThat(store.needsHelp()).isTrue();
+
+    writeAmidSteps(store, () -> assertThat(store.jobsInHand()).isLessThanOrEqualTo(2));
   }
 
   @Test
-  void aHelperThatFailsStopsTheStoreAndLeavesItWhole() {
+  void aSecondMergeLeavesTheSpareBytesFree() {
+    folder.setCapacity(1 << 30);
+    limits = new StoreLimits(4 << 10, 32 << 10, 8, 4, 1 << 30);
     RunStore store = load(folder, FormatLevel.NEWEST);
-    while (store.mergesInHand() < 3) {
+
+    writeAmidSteps(store, () -> assertThat(store.jobsInHand()).isLessThanOrEqualTo(2));
+  }
+
+  private void writeAmidSteps(RunStore store, Runnable afterStep) {
+    for (int step = 0; step < 100; step++) {
       store.write(batch());
-      var _ = store.help(1) && store.help(2);
+      for (int i = 0; i < 40; i++) {
+        store.maintain(random.nextInt(MAX_WORKERS));
+        afterStep.run();
+      }
+    }
+  }
+
+  @Test
+  void aWriterThatWaitsLearnsThatTheThreadsHaveFailed() {
+    RunStore store = load(folder, FormatLevel.NEWEST);
+    folder.setFaults(
+        () -> {
+          throw new OutOfMemoryError("made up");
+        });
+
+    try (var _ = new MaintenanceThreads(store, MAX_WORKERS, _ -> {})) {
+      assertThatThrownBy(() -> IntStream.range(0, 100).forEach(_ -> store.write(batch())))
+          .isInstanceOfSatisfying(StoreException.class, e -> assertThat(e.damaged()).isFalse())
+          .hasMessageContaining("made up");
+    }
+  }
+
+  @Test
+  void aWorkerThatFailsStopsTheStoreAndLeavesItWhole() {
+    RunStore store = load(folder, FormatLevel.NEWEST);
+    while (store.jobsInHand() < 3) {
+      store.write(batch());
+      var _ = store.maintain(1) && store.maintain(2);
     }
     folder.setFaults(
         () -> {
@@ -133,12 +190,12 @@ class HelpersTest {
 
     assertThatThrownBy(
             () -> {
-              while (store.help(1)) {}
+              while (store.maintain(1)) {}
             })
         .isInstanceOf(StoreException.class);
 
     folder.setFaults(() -> {});
-    assertThatThrownBy(() -> store.help(2)).isInstanceOf(StoreException.class);
+    assertThatThrownBy(() -> store.maintain(2)).isInstanceOf(StoreException.class);
     assertThatThrownBy(() -> store.write(batch())).isInstanceOf(StoreException.class);
     store.close();
     assertThat(checkedBatchOf(folder)).isPositive();
@@ -150,7 +207,7 @@ class HelpersTest {
     random.setSeed(seed);
     Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
     try (RunStore store = load(folder, FormatLevel.NEWEST);
-        var _ = new MaintenanceThreads(store, RunStore.MAX_HELPERS, failures::add)) {
+        var _ = new MaintenanceThreads(store, MAX_WORKERS, failures::add)) {
       for (int step = 0; step < 30; step++) {
         writeAndCheck(store);
         int flushed = number(store.getFlushed(BATCH));
@@ -165,13 +222,13 @@ class HelpersTest {
   }
 
   @Test
-  void aStoreOnARealDiskClosesWhileHelpersMerge() throws IOException {
+  void aStoreOnARealDiskClosesWhileWorkersMerge() throws IOException {
     Folder disk = new DiskFolder(directory);
     load(disk, FormatLevel.NEWEST).close();
     Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
     for (int step = 0; step < 5; step++) {
       RunStore store = open(disk, FormatLevel.NEWEST);
-      try (var _ = new MaintenanceThreads(store, RunStore.MAX_HELPERS, failures::add);
+      try (var _ = new MaintenanceThreads(store, MAX_WORKERS, failures::add);
           store) {
         writeAndCheck(store);
       }
@@ -206,7 +263,7 @@ class HelpersTest {
     rows.put(BATCH, key(0));
     IntStream.range(0, KEYS).forEach(number -> rows.put(key(2 * number), key(number)));
     states.add(Changes.text(rows));
-    try (RangeWriter out = RangeWriter.open(files, 0, LIMITS, random::nextLong)) {
+    try (RangeWriter out = RangeWriter.open(files, 0, limits, random::nextLong)) {
       rows.forEach((key, value) -> out.add(key, key.length, value, value.length));
       out.finish();
     }
@@ -217,8 +274,9 @@ class HelpersTest {
   private RunStore open(Folder files, int level) {
     RunStore store =
         RunStore.open(
-            files, new PagePool(1 << 18), LIMITS, new Random(random.nextLong())::nextLong);
+            files, new PagePool(1 << 18), limits, new Random(random.nextLong())::nextLong);
     store.followFormatLevel(() -> level);
+    store.setWorkers(MAX_WORKERS);
     return store;
   }
 
