@@ -86,6 +86,11 @@ public final class WritePipeline {
     return epoch == null ? 0 : epoch.tick();
   }
 
+  /** See {@link Epoch#backlog}. */
+  public long backlog() {
+    return epoch == null ? 0 : epoch.backlog();
+  }
+
   /** Whether any write waits for its rows or its turn. */
   public boolean hasUndecided() {
     return epoch != null && epoch.hasUndecided();

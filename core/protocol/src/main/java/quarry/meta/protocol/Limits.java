@@ -70,6 +70,9 @@ public final class Limits {
   /** Operations in a batch, and keys in a many-key stat. */
   public static final int BATCH_KEYS = 1000;
 
+  /** A write of this many keys is a bulk write, which others may pass. */
+  public static final int BULK_KEYS = 32;
+
   /** As in S3. */
   public static final int PAGE_KEYS = 1000;
 

@@ -1,17 +1,12 @@
 package quarry.meta.requests;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import quarry.meta.namespace.write.PendingWrite;
 
 /**
- * Holds large batches back at the leader, and lets them in at an even pace. Default reads wait
- * until their listener has applied everything, and a listener has less CPU to spare than a voter.
- * The pace does not depend on any listener, so none can hold up writes. It does fall as the
- * leader's own store gets behind, which keys in no order make it do. Not thread-safe.
+ * Lets large batches into the pipeline at an even pace. Default reads wait until their listener has
+ * applied everything, and a listener has less CPU to spare than a voter. The pace does not depend
+ * on any listener, so none can hold up writes. It does fall as the leader gets behind, with its
+ * store or with ordinary writes. Not thread-safe.
  */
 final class BulkPace {
   /**
@@ -39,7 +34,6 @@ final class BulkPace {
   /** Time that a late poll has lost is made up, as far as this. */
   private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
-  private final Deque<PendingWrite> held = new ArrayDeque<>();
   private int keysInFlight;
   private long nextNanos;
   private long sharedUntilNanos;
@@ -53,10 +47,6 @@ final class BulkPace {
     countedSinceNanos = nowNanos;
   }
 
-  void add(PendingWrite batch) {
-    held.add(batch);
-  }
-
   void onSingleWrite(long nowNanos) {
     if (nowNanos - countedSinceNanos > SECOND_NANOS) {
       countedSinceNanos = nowNanos;
@@ -67,41 +57,34 @@ final class BulkPace {
     }
   }
 
-  /** Takes the store's backlog, from 0 to 1. */
+  /** Takes how far the leader is behind, from 0 to 1. */
   void onBacklog(double share) {
     backlog = share;
   }
 
-  /** Returns a batch that may go in now, if there is one. Call {@link #onAnswered} for it later. */
-  @Nullable PendingWrite take(long nowNanos) {
-    if (!isWaitingForTime(nowNanos) || nowNanos - nextNanos < 0) {
-      return null;
-    }
-    PendingWrite next = held.remove();
-    keysInFlight += next.weight();
+  /** Whether a batch may go in now. */
+  boolean isDue(long nowNanos) {
+    return isWaitingForTime(nowNanos) && nowNanos - nextNanos >= 0;
+  }
+
+  /** A batch has gone in. Call {@link #onAnswered} for it later. */
+  void onTaken(int keys, long nowNanos) {
+    keysInFlight += keys;
     long lateNanos = Math.min(nowNanos - nextNanos, CATCH_UP_NANOS);
-    nextNanos = nowNanos - lateNanos + next.weight() * SECOND_NANOS / keysPerSecond(nowNanos);
-    return next;
+    nextNanos = nowNanos - lateNanos + keys * SECOND_NANOS / keysPerSecond(nowNanos);
   }
 
   void onAnswered(int keys) {
     keysInFlight -= keys;
   }
 
-  /** Returns when to call {@link #take} again even if nothing has happened, or else a default. */
+  /** Returns when the next batch is due, or a default if that depends on an answer. */
   long deadlineOr(long nowNanos, long otherwise) {
     return isWaitingForTime(nowNanos) ? nextNanos : otherwise;
   }
 
-  /** Removes every batch that is held. */
-  void drain(Consumer<PendingWrite> to) {
-    while (!held.isEmpty()) {
-      to.accept(held.remove());
-    }
-  }
-
   private boolean isWaitingForTime(long nowNanos) {
-    return !held.isEmpty() && keysInFlight < pace(nowNanos).keysInFlight;
+    return keysInFlight < pace(nowNanos).keysInFlight;
   }
 
   private long keysPerSecond(long nowNanos) {

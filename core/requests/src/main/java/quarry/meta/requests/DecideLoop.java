@@ -14,8 +14,8 @@ import quarry.meta.namespace.write.PipelineHost;
 import quarry.meta.namespace.write.WriteLimits;
 
 /**
- * Takes writes from the {@link WriteInbox}, paces them, and feeds them to the current epoch's
- * {@link WritePipeline}. Used on the deciding thread.
+ * Takes writes from the {@link WriteAdmission}, and feeds them to the current epoch's {@link
+ * WritePipeline} as fast as that finishes them. Used on the deciding thread.
  */
 final class DecideLoop {
   /**
@@ -27,8 +27,14 @@ final class DecideLoop {
 
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
+  /** The apply step wakes nobody when it has made room. */
+  private static final long FULL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
   /** For what wakes nobody: a raise of the format level, or the end of the last read. */
   private static final long LOOK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Bulk writes are at their slowest once ordinary ones wait this long. */
+  private static final double BULK_YIELDS_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private static final long IDLE_POLL_NANOS = TimeUnit.HOURS.toNanos(1);
 
@@ -36,7 +42,7 @@ final class DecideLoop {
   private final WritePath.Threads threads;
   private final Clock clock;
   private final WriteLimits limits;
-  private final WriteInbox inbox;
+  private final WriteAdmission admission;
   private final OldRecordReads reads;
   private final BulkPace bulk;
   private @Nullable WritePipeline pipeline;
@@ -48,13 +54,13 @@ final class DecideLoop {
       WritePath.Threads threads,
       Clock clock,
       WriteLimits limits,
-      WriteInbox inbox,
+      WriteAdmission admission,
       OldRecordReads reads) {
     this.namespace = namespace;
     this.threads = threads;
     this.clock = clock;
     this.limits = limits;
-    this.inbox = inbox;
+    this.admission = admission;
     this.reads = reads;
     this.bulk = new BulkPace(clock.nanos());
     this.pauseEndNanos = clock.nanos();
@@ -73,11 +79,6 @@ final class DecideLoop {
       pipeline.stepDown();
       pipeline = null;
     }
-    bulk.drain(
-        batch -> {
-          inbox.release(batch);
-          batch.done().accept(NOT_LEADER);
-        });
   }
 
   /** Returns the {@link Clock#nanos} at which to poll again at the latest. */
@@ -86,83 +87,92 @@ final class DecideLoop {
     if (now - pauseEndNanos < 0) {
       return pauseEndNanos;
     }
+    WritePipeline current = pipeline;
+    if (current == null) {
+      return pollBetweenEpochs(now);
+    }
+    double fullness = (double) current.backlog() / admission.pipelineLimit();
+    boolean hasRoom = fullness < 1;
     // Callers are answered on this thread, between the parts of a backlog. Otherwise they would sit
     // idle until all of it was decided, and then this thread would.
-    List<PendingWrite> part = inbox.takePart();
-    boolean isBacklog = part.size() == WriteInbox.WRITES_PER_PART;
-    int gathered = pipeline == null ? admitLater(part) : admit(part, now);
-    long pauseNanos = isBacklog ? 0 : Math.min(gathered * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
-    pauseEndNanos = now + pauseNanos;
-    bulk.onBacklog(pipeline == null ? 0 : namespace.get().storeBacklog());
-    for (PendingWrite batch = bulk.take(now); batch != null; batch = bulk.take(now)) {
-      int keys = batch.weight();
-      inbox.release(batch);
-      batch.whenAnswered(() -> threads.decide(() -> bulk.onAnswered(keys)));
-      submit(batch);
+    WriteAdmission.Part part = admission.takePart(hasRoom, now);
+    for (PendingWrite attempt : part.writes()) {
+      if (attempt.isSingle()) {
+        bulk.onSingleWrite(now);
+      }
+      current.submit(attempt);
     }
-    long dueNanos = tickIfDue(now);
+    long pauseNanos =
+        part.isBacklog()
+            ? 0
+            : Math.min(part.writes().size() * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
+    pauseEndNanos = now + pauseNanos;
+    if (hasRoom) {
+      submitBulk(current, fullness, now);
+    }
+    long dueNanos = tickIfDue(current, now);
     reads.deliverResults();
-    if (pipeline != null && isBacklog) {
-      pipeline.decideReady();
-    } else if (pipeline != null) {
-      pipeline.poll();
+    if (part.isBacklog()) {
+      current.decideReady();
+    } else {
+      current.poll();
     }
     // After the longest pause more writes are all but sure to wait, so none need wake this thread.
-    if (isBacklog || pauseNanos == MAX_PAUSE_NANOS || !inbox.awaitWrite()) {
+    if (part.isBacklog() || pauseNanos == MAX_PAUSE_NANOS) {
       return pauseEndNanos;
     }
-    return bulk.deadlineOr(now, dueNanos);
+    boolean hasOrdinary = !admission.awaitWrite();
+    if (!hasRoom && (hasOrdinary || admission.hasBulk())) {
+      return now + FULL_POLL_NANOS;
+    } else if (hasOrdinary) {
+      return pauseEndNanos;
+    }
+    return admission.hasBulk() ? bulk.deadlineOr(now, dueNanos) : dueNanos;
+  }
+
+  /** Bulk writes slow down before the pipeline is full, and so leave its room to the others. */
+  private void submitBulk(WritePipeline current, double fullness, long nowNanos) {
+    double behind = Math.max(2 * fullness - 1, admission.waitNanos() / BULK_YIELDS_NANOS);
+    bulk.onBacklog(Math.clamp(behind, namespace.get().storeBacklog(), 1));
+    while (bulk.isDue(nowNanos)) {
+      PendingWrite batch = admission.takeBulk();
+      if (batch == null) {
+        return;
+      }
+      int keys = batch.weight();
+      bulk.onTaken(keys, nowNanos);
+      batch.whenAnswered(() -> threads.decide(() -> bulk.onAnswered(keys)));
+      current.submit(batch);
+    }
+  }
+
+  /** The start of a write's epoch may be queued already, and then it must not be refused. */
+  private long pollBetweenEpochs(long nowNanos) {
+    reads.deliverResults();
+    List<PendingWrite> early = admission.takeAll();
+    if (!early.isEmpty()) {
+      threads.decide(() -> early.forEach(this::submit));
+    }
+    return admission.awaitWrite() && !admission.hasBulk() ? nowNanos + IDLE_POLL_NANOS : nowNanos;
   }
 
   /** Whether writes are waiting to be decided. Safe on any thread. */
   boolean isBusy() {
-    return !inbox.isEmpty() || reads.isBusy();
+    return !admission.isEmpty() || reads.isBusy();
   }
 
   /**
    * Returns when the log's time next needs an entry. None is made while writes wait: a leader that
    * is stuck on them gives way because its log stands still.
    */
-  private long tickIfDue(long nowNanos) {
-    if (pipeline == null) {
-      return nowNanos + IDLE_POLL_NANOS;
-    }
+  private long tickIfDue(WritePipeline current, long nowNanos) {
     if (nowNanos - tickNanos >= 0) {
-      if (!inbox.isEmpty() || (reads.isBusy() && pipeline.hasUndecided())) {
+      if (!admission.isEmpty() || (reads.isBusy() && current.hasUndecided())) {
         return nowNanos + LOOK_AGAIN_NANOS;
       }
-      tickNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(pipeline.tick());
+      tickNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(current.tick());
     }
     return tickNanos;
-  }
-
-  /** The start of their epoch may be queued already, and then they must not be refused. */
-  private int admitLater(List<PendingWrite> part) {
-    if (!part.isEmpty()) {
-      threads.decide(() -> admit(part, clock.nanos()));
-    }
-    return 0;
-  }
-
-  /** Returns how many of them are not bulk writes. */
-  private int admit(List<PendingWrite> part, long nowNanos) {
-    int ordinary = 0;
-    for (PendingWrite attempt : part) {
-      ordinary += attempt.isBulk() ? 0 : 1;
-      admit(attempt, nowNanos);
-    }
-    return ordinary;
-  }
-
-  private void admit(PendingWrite attempt, long nowNanos) {
-    if (attempt.isBulk()) {
-      bulk.add(attempt);
-      return;
-    }
-    if (attempt.isSingle()) {
-      bulk.onSingleWrite(nowNanos);
-    }
-    submit(attempt);
   }
 
   private void submit(PendingWrite attempt) {

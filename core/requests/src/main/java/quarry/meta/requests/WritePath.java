@@ -1,7 +1,9 @@
 package quarry.meta.requests;
 
 import static quarry.meta.namespace.write.WriteReplies.NOT_LEADER;
+import static quarry.meta.namespace.write.WriteReplies.OVERLOADED;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import quarry.meta.consensus.Clock;
@@ -14,9 +16,9 @@ import quarry.meta.namespace.write.WriteOp;
 import quarry.meta.namespace.write.op.ChangeSettingsOp;
 import quarry.meta.namespace.write.op.ResetTimeOp;
 import quarry.meta.namespace.write.op.WriteOps;
-import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.connection.WriteDoor;
 
 /**
  * Takes writes in while this node leads, and queues them for the {@link DecideLoop}. That runs
@@ -24,8 +26,6 @@ import quarry.meta.protocol.wire.Request;
  * thread, unless stated.
  */
 public final class WritePath {
-  private static final Reply OVERLOADED = Replies.unavailable("too many writes are waiting");
-
   /** Where the work runs. Once a task has thrown, no later encoding may run. */
   public interface Threads {
     /** Runs tasks in order, and calls {@link WritePath#poll} after them. */
@@ -52,7 +52,7 @@ public final class WritePath {
   }
 
   private final Threads threads;
-  private final WriteInbox inbox;
+  private final WriteAdmission admission;
   private final DisplacedLookup displaced;
   private final DecideLoop loop;
   private volatile boolean leading;
@@ -60,10 +60,10 @@ public final class WritePath {
   public WritePath(
       Supplier<Namespace> namespace, Log log, Threads threads, Clock clock, WriteLimits limits) {
     this.threads = threads;
-    this.inbox = new WriteInbox(limits, () -> threads.decide(() -> {}));
+    this.admission = new WriteAdmission(limits, clock, () -> threads.decide(() -> {}));
     this.displaced = new DisplacedLookup(log, threads);
     this.loop =
-        new DecideLoop(namespace, threads, clock, limits, inbox, new OldRecordReads(threads));
+        new DecideLoop(namespace, threads, clock, limits, admission, new OldRecordReads(threads));
   }
 
   /** Called on the core thread. */
@@ -75,7 +75,12 @@ public final class WritePath {
   /** Called on the core thread. */
   public void stepDown() {
     leading = false;
-    threads.decide(loop::endEpoch);
+    List<PendingWrite> waiting = admission.takeAll();
+    threads.decide(
+        () -> {
+          loop.endEpoch();
+          waiting.forEach(attempt -> attempt.done().accept(NOT_LEADER));
+        });
   }
 
   public boolean isLeading() {
@@ -85,6 +90,31 @@ public final class WritePath {
   /** Whether writes are waiting to be decided. */
   public boolean isBusy() {
     return loop.isBusy();
+  }
+
+  /**
+   * How long ordinary writes now wait before the leader takes them up. It is 0 while the leader
+   * keeps up, and about 300 ms in an overload. This costs one read of memory.
+   */
+  public long waitNanos() {
+    return admission.waitNanos();
+  }
+
+  /** Lets connections refuse, before they parse them, the writes that {@link #write} would. */
+  public WriteDoor door(RequestCounters counters) {
+    return new WriteDoor() {
+      @Override
+      public boolean isCrowded() {
+        return admission.isCrowded();
+      }
+
+      @Override
+      public boolean admits(String keyId, long session, boolean isBulk) {
+        boolean hasRoom = admission.hasRoomFor(keyId, session, isBulk);
+        counters.refusedWrites.add(hasRoom ? 0 : 1);
+        return hasRoom;
+      }
+    };
   }
 
   /** Starts a validated write. A NOT_LEADER reply has no body yet. */
@@ -120,7 +150,7 @@ public final class WritePath {
   private void offer(PendingWrite attempt) {
     if (!leading) {
       attempt.done().accept(NOT_LEADER);
-    } else if (!inbox.offer(attempt)) {
+    } else if (!admission.offer(attempt)) {
       attempt.done().accept(OVERLOADED);
     }
   }

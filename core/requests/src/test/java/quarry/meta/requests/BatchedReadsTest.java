@@ -61,6 +61,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.requests.connection.ClientConnection;
+import quarry.meta.requests.connection.WriteDoor;
 
 /** Reads that share a packet, from their frames to their replies. */
 class BatchedReadsTest implements LoopReader.Host, Fetcher {
@@ -78,7 +79,8 @@ class BatchedReadsTest implements LoopReader.Host, Fetcher {
   private final ReadScheduler listener = scheduler(reader);
   private final ReadScheduler voter = scheduler(null);
   private final ClientConnection connection =
-      new ClientConnection(socket, socket, budget.open("caller", socket), this::handle);
+      new ClientConnection(
+          socket, socket, budget.open("caller", socket), WriteDoor.OPEN, this::handle);
   private final List<Integer> callSizes = new ArrayList<>();
   private ReadScheduler node = listener;
   private Runnable whileReading = () -> {};

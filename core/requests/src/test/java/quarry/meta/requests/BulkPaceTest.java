@@ -1,35 +1,13 @@
 package quarry.meta.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import com.google.protobuf.ByteString;
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
-import quarry.meta.namespace.write.PendingWrite;
-import quarry.meta.namespace.write.WriteLimits;
-import quarry.meta.namespace.write.op.WriteOps;
-import quarry.meta.protocol.wire.Batch;
-import quarry.meta.protocol.wire.BatchOp;
-import quarry.meta.protocol.wire.Delete;
-import quarry.meta.protocol.wire.Request;
-import quarry.meta.protocol.wire.Write;
 
 class BulkPaceTest {
   private static final long MILLISECOND = 1_000_000;
   private static final int KEYS = 1000;
-  private static final PendingWrite BATCH =
-      write(
-          Write.newBuilder()
-              .setBatch(
-                  Batch.newBuilder()
-                      .addAllOps(
-                          IntStream.range(0, KEYS).mapToObj(BulkPaceTest::delete).toList())));
 
   private final BulkPace pace = new BulkPace(0);
   private long nowNanos;
@@ -60,62 +38,17 @@ class BulkPaceTest {
   @Test
   void aFullWindowWaitsForAnAnswerAndNotForATimer() {
     for (int keys = 0; keys < BulkPace.ALONE.keysInFlight(); keys += KEYS) {
-      pace.add(BATCH);
       nowNanos = pace.deadlineOr(nowNanos, -1);
-      assertThat(pace.take(nowNanos)).isNotNull();
+      assertThat(pace.isDue(nowNanos)).isTrue();
+      pace.onTaken(KEYS, nowNanos);
     }
-    pace.add(BATCH);
     nowNanos += 1000 * MILLISECOND;
-    assertThat(pace.take(nowNanos)).isNull();
+    assertThat(pace.isDue(nowNanos)).isFalse();
     assertThat(pace.deadlineOr(nowNanos, -1)).isEqualTo(-1);
 
     pace.onAnswered(KEYS);
 
-    assertThat(pace.take(nowNanos)).isNotNull();
-  }
-
-  @Test
-  void batchesThatWaitTakeNoRoomFromOtherWrites() {
-    WriteInbox inbox = new WriteInbox(WriteLimits.DEFAULT, () -> {});
-    int admitted = 0;
-    while (inbox.offer(BATCH)) {
-      admitted++;
-    }
-    assertThat(inbox.takePart()).hasSize(admitted);
-    assertThat(inbox.offer(BATCH)).isFalse();
-    assertThat(inbox.offer(write(Write.newBuilder().setDelete(delete(0).getDelete())))).isTrue();
-
-    inbox.release(BATCH);
-
-    assertThat(inbox.offer(BATCH)).isTrue();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 30, 1000})
-  void waitingCopiesTakeASmallPartOfTheHeap(int copies) {
-    long heapBytes = 64 << 20;
-    WriteInbox inbox = new WriteInbox(WriteLimits.DEFAULT.within(heapBytes), () -> {});
-    Write.Builder batch = Write.newBuilder();
-    for (int i = 0; i < copies; i++) {
-      ByteString key = delete(i).getDelete().getKey();
-      batch
-          .getBatchBuilder()
-          .addOpsBuilder()
-          .setBucket("b".repeat(63))
-          .getCopyBuilder()
-          .setKey(key)
-          .setTo(key);
-    }
-    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long before = thread.getCurrentThreadAllocatedBytes();
-
-    while (inbox.offer(write(batch))) {
-      // This counts their garbage too.
-      if (thread.getCurrentThreadAllocatedBytes() - before > heapBytes / 3) {
-        fail("The inbox holds too much");
-      }
-    }
-    assertThat(inbox.takePart()).isNotEmpty();
+    assertThat(pace.isDue(nowNanos)).isTrue();
   }
 
   private long keysInASecond(int singleWrites) {
@@ -125,21 +58,12 @@ class BulkPaceTest {
       if (ms < singleWrites) {
         pace.onSingleWrite(nowNanos);
       }
-      pace.add(BATCH);
-      while (pace.take(nowNanos) != null) {
+      while (pace.isDue(nowNanos)) {
+        pace.onTaken(KEYS, nowNanos);
         pace.onAnswered(KEYS);
         keys += KEYS;
       }
     }
     return keys;
-  }
-
-  private static BatchOp delete(int number) {
-    Delete.Builder delete = Delete.newBuilder().setKey(ByteString.copyFromUtf8("k" + number));
-    return BatchOp.newBuilder().setDelete(delete).build();
-  }
-
-  private static PendingWrite write(Write.Builder write) {
-    return WriteOps.prepare(Request.newBuilder().setWrite(write).build(), _ -> {});
   }
 }

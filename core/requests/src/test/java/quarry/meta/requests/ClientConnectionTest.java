@@ -11,8 +11,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.check.HandGate;
+import quarry.meta.namespace.write.WriteReplies;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
@@ -27,6 +30,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 import quarry.meta.requests.connection.ClientConnection;
+import quarry.meta.requests.connection.WriteDoor;
 
 /** A connection, its share of the workers and its budget, with each step taken by hand. */
 class ClientConnectionTest {
@@ -47,11 +51,54 @@ class ClientConnectionTest {
   private final HandSocket socket = new HandSocket();
   private final ConnectionBudget held = budget.open("caller", socket);
   private final ClientConnection connection =
-      new ClientConnection(socket, socket, held, call -> route.accept(call));
+      new ClientConnection(socket, socket, held, WriteDoor.OPEN, call -> route.accept(call));
 
   @BeforeEach
   void serve() {
     replica.check(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 1 << 20})
+  void aWriteThatTheLeaderHasNoRoomForIsRefusedUnparsed(int pieceBytes) throws IOException {
+    List<String> asked = new ArrayList<>();
+    WriteDoor door =
+        new WriteDoor() {
+          @Override
+          public boolean isCrowded() {
+            return true;
+          }
+
+          @Override
+          public boolean admits(String keyId, long session, boolean isBulk) {
+            asked.add(keyId + " " + session + " " + isBulk);
+            return keyId.equals("modest");
+          }
+        };
+    assertThat(held.admitClient("hog")).isTrue();
+    Request.Builder batch = Request.newBuilder();
+    batch.getWriteIdBuilder().setSession(9);
+    for (int i = 0; i < Limits.BULK_KEYS; i++) {
+      batch.getWriteBuilder().setBucket("b").getBatchBuilder().addOpsBuilder().getPutBuilder();
+    }
+    ByteBuf input = Unpooled.buffer();
+    Frames.writeWithId(input, batch.build(), 1);
+    Frames.writeWithId(input, WRITE.toBuilder().setCallerKeyId("modest").build(), 2);
+    Frames.writeWithId(input, WRITE, 3);
+    Frames.writeWithId(input, STAT.toBuilder().setCaller("x").build(), 4);
+    ClientConnection crowded = new ClientConnection(socket, socket, held, door, atWorkers::add);
+
+    while (input.isReadable()) {
+      crowded.onInput(input.readSlice(Math.min(pieceBytes, input.readableBytes())));
+    }
+    socket.runTasks();
+
+    assertThat(asked).containsExactly("hog 9 true", "modest 0 false", "hog 0 false");
+    assertThat(socket.takeReplies())
+        .containsExactly(
+            WriteReplies.OVERLOADED.toBuilder().setId(1).build(),
+            WriteReplies.OVERLOADED.toBuilder().setId(3).build());
+    assertThat(atWorkers).extracting(call -> call.request().getId()).containsExactly(2L, 4L);
   }
 
   @Test
@@ -92,7 +139,8 @@ class ClientConnectionTest {
     HandSocket second = new HandSocket();
     ConnectionBudget ofSecond = budget.open("caller", second);
     assertThat(held.admitClient("hog") && ofSecond.admitClient("hog")).isTrue();
-    ClientConnection other = new ClientConnection(socket, second, ofSecond, route::accept);
+    ClientConnection other =
+        new ClientConnection(socket, second, ofSecond, WriteDoor.OPEN, route::accept);
     while (socket.reading) {
       send(LIST);
     }
@@ -208,7 +256,7 @@ class ClientConnectionTest {
             new RequestCounters());
     ByteBuf frame = Unpooled.buffer();
     Frames.writeWithId(frame, STAT.toBuilder().setMaxStalenessMs(60_000).build(), 1);
-    new ClientConnection(socket, socket, held, path::submit).onInput(frame);
+    new ClientConnection(socket, socket, held, WriteDoor.OPEN, path::submit).onInput(frame);
 
     replica.pass(HandGate.MAX_LAG.plusMillis(1));
     answer(Replies.ok(1));

@@ -225,7 +225,7 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
     List<Reply> replies = new ArrayList<>();
     String key = "k".repeat(1000);
     send(put(key));
-    for (int i = 0; i < 3 * WriteInbox.WRITES_PER_PART; i++) {
+    for (int i = 0; i < 3 * WriteAdmission.WORK_PER_PART; i++) {
       path.write(put(key), replies::add);
     }
 
@@ -235,9 +235,9 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
       tasks.remove().run();
     }
 
-    assertThat(replies).hasSizeBetween(1, WriteInbox.WRITES_PER_PART - 1);
+    assertThat(replies).hasSizeBetween(1, WriteAdmission.WORK_PER_PART - 1);
     run();
-    assertThat(replies).hasSize(3 * WriteInbox.WRITES_PER_PART);
+    assertThat(replies).hasSize(3 * WriteAdmission.WORK_PER_PART);
   }
 
   @Test
@@ -260,13 +260,13 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
   @Test
   void aBacklogThatEndsWithAPartIsProposedWhole() {
     List<Reply> replies = new ArrayList<>();
-    for (int i = 0; i < WriteInbox.WRITES_PER_PART; i++) {
+    for (int i = 0; i < WriteAdmission.WORK_PER_PART; i++) {
       path.write(delete("k"), replies::add);
     }
 
     run();
 
-    assertThat(replies).hasSize(WriteInbox.WRITES_PER_PART);
+    assertThat(replies).hasSize(WriteAdmission.WORK_PER_PART);
   }
 
   private static Request put(String key) {

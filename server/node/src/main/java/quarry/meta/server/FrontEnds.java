@@ -73,6 +73,7 @@ final class FrontEnds {
   private final EventLoopGroup loops;
   private final ClusterLevel level;
   private final RequestDispatcher dispatcher;
+  private final RequestCounters counters = new RequestCounters();
   private final ForwardedWrites forwarded;
   private final Budget budget;
   private final Ports ports;
@@ -91,7 +92,6 @@ final class FrontEnds {
     this.host = host;
     this.openParts = openParts;
     Replica replica = host.replica;
-    RequestCounters counters = new RequestCounters();
     forwarded = new ForwardedWrites(counters, System::nanoTime);
     StatusReporter reporter = new StatusReporter(config.clusterId(), replica, forwarded);
     ReadWorkers workers = openParts.keep(new ReadWorkers(new Sizing(config).readThreads()));
@@ -190,6 +190,7 @@ final class FrontEnds {
             config.clusterId(),
             config.id(),
             requests,
+            host.writes.door(counters),
             host.peers,
             host.replica,
             access,

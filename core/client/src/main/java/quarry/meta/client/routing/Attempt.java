@@ -18,6 +18,12 @@ final class Attempt {
   /** Whether it went to a former leader, so that the call has moved on without its answer. */
   boolean superseded;
 
+  /** The window that counts it, unless it is no write of the session or has been superseded. */
+  @Nullable WriteWindow window;
+
+  /** How many keys that window counted when it was sent. */
+  int keysAhead;
+
   // The neighbours in InFlight's order of sending.
   @Nullable Attempt older;
   @Nullable Attempt newer;

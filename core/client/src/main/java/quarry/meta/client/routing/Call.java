@@ -30,6 +30,10 @@ public abstract class Call {
   private static final long MIN_PATIENCE_NANOS = MILLISECONDS.toNanos(250);
 
   final Kind kind;
+
+  /** About how many keys it changes, if it is a write. */
+  final int keys;
+
   final long timeoutNanos;
   final @Nullable String node;
   final boolean retry;
@@ -95,6 +99,7 @@ public abstract class Call {
     this.request = request;
     this.timeoutNanos = timeoutNanos;
     this.kind = kindOf(request);
+    this.keys = Math.max(1, request.getWrite().getBatch().getOpsCount());
     this.pass = kind == Kind.ADMIN ? new AdminPass() : null;
     this.node = isRead() ? node : null;
     this.retry = retry || !isRead();
@@ -162,6 +167,11 @@ public abstract class Call {
   /** Whether it is a write that has happened, or still could, for all that is known. */
   final boolean mayHappen() {
     return !isRead() && (inDoubt || liveAttempts > 0);
+  }
+
+  /** Whether each attempt tells the leader by when to decide it. */
+  final boolean isBounded() {
+    return request.hasDecideBy() || expires();
   }
 
   /** Whether it has only just been refused, or told to wait for its turn. */

@@ -158,10 +158,13 @@ public final class Dispatcher {
   private void endLateCalls() {
     for (Attempt attempt : inFlight.sentBy(now, each -> isLate(each.call))) {
       attempt.checkOverdue(now);
+      if (attempt.window != null) {
+        attempt.window.shrinkIfSlow(attempt, now);
+      }
       timeOut(attempt.call, attempt.link.remote.address + " has not answered");
       settle(attempt);
     }
-    router.removeWaiting(this::isLate).forEach(this::timeOutUnsent);
+    router.removeLate().forEach(this::timeOutUnsent);
   }
 
   private void timeOutUnsent(Call call) {
@@ -205,6 +208,10 @@ public final class Dispatcher {
 
   /** Sends a write again at once, yet still listens: a refusal spares it from being in doubt. */
   private void supersede(Attempt attempt) {
+    if (attempt.window != null) {
+      attempt.window.onSettled(attempt);
+      attempt.window = null;
+    }
     attempt.superseded = true;
     attempt.call.supersededAttempts++;
     retry(attempt.call, attempt.link.remote.address + ": no longer the leader");
@@ -213,6 +220,9 @@ public final class Dispatcher {
   private void settle(Attempt attempt) {
     inFlight.remove(attempt);
     attempt.link.settle();
+    if (attempt.window != null) {
+      attempt.window.onSettled(attempt);
+    }
     if (attempt.call.isPrompt()) {
       attempt.link.remote.onSettled(attempt.call);
     }
@@ -268,6 +278,9 @@ public final class Dispatcher {
       case ANSWER -> {
         isNew = isNew && call.request.hasDiscover();
         remote.onAnswered(attempt, hedging.delayNanos(), now);
+        if (attempt.window != null) {
+          attempt.window.onAnswered(attempt, now);
+        }
         if (call.done && call.request.hasOpenPin()) {
           closeUnwantedPin(attempt, reply);
         } else if (!call.done && !call.request.hasDiscover()) {
@@ -285,14 +298,14 @@ public final class Dispatcher {
         router.searches.onCompacted(call, remote.address, reply, now);
         router.route(call);
       }
-      case REFUSED -> onRefused(call, remote, reply);
+      case REFUSED -> onRefused(attempt, reply);
       case TOO_LARGE -> {
         call.tooSmall = Stream.concat(call.tooSmall.stream(), Stream.of(remote.address)).toList();
         retry(call, describe(remote, reply));
       }
       case DOUBTFUL -> {
         call.inDoubt = true;
-        onRefused(call, remote, reply);
+        onRefused(attempt, reply);
       }
       case TOO_LATE -> {
         if (call.kind == Call.Kind.ADMIN || router.leaderClock.leavesTimeFor(call)) {
@@ -328,7 +341,9 @@ public final class Dispatcher {
     }
   }
 
-  private void onRefused(Call call, Remote remote, Reply reply) {
+  private void onRefused(Attempt attempt, Reply reply) {
+    Call call = attempt.call;
+    Remote remote = attempt.link.remote;
     if (reply.getError() == ErrorCode.NOT_LEADER) {
       router.discovery.redirect(remote.address, reply);
     }
@@ -341,7 +356,7 @@ public final class Dispatcher {
       call.search.onRefused(reply);
     }
     if (call.kind == Call.Kind.WRITE && reply.getError() == ErrorCode.UNAVAILABLE) {
-      router.onWriteRefused(call, remote);
+      router.onWriteRefused(attempt, reply);
     } else if (!call.isRead()) {
       remote.pauseWrites(now);
     }

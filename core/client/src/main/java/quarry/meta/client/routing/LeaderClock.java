@@ -34,18 +34,24 @@ final class LeaderClock {
   }
 
   LeaderTime boundFor(Call call) {
-    return reading.toBuilder().setNanos(reading.getNanos() + allowanceNanos(call)).build();
+    return reading.toBuilder().setNanos(reading.getNanos() + allowanceNanos(call, heardAt)).build();
   }
 
   /** Whether the bound lies after the reading, so that a further attempt could be in time. */
   boolean leavesTimeFor(Call call) {
-    return allowanceNanos(call) > 0;
+    return allowanceNanos(call, heardAt) > 0;
   }
 
-  private long allowanceNanos(Call call) {
+  /** How long the leader would have to decide a write, and answer it, if it were sent now. */
+  static long usableNanos(Call call, long now) {
+    long left = call.deadline - now;
+    return call.isBounded() ? Math.min(left, allowanceNanos(call, now)) : left;
+  }
+
+  private static long allowanceNanos(Call call, long since) {
     long beyondHttp = call.timeoutNanos - Limits.HTTP_WRITE_TIME.toNanos();
     long end = call.deadline - (call.expires() ? Math.min(0, beyondHttp) : Math.max(0, beyondHttp));
-    long interval = end - heardAt;
+    long interval = end - since;
     return interval - interval / DRIFT_DIVISOR - MARGIN_NANOS;
   }
 }

@@ -8,10 +8,18 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Reply;
 
 /** Sends each call to the right node, and holds it while there is none. */
 final class Router {
+  private static final String TOO_MANY_WRITES =
+      "writes are arriving faster than the leader can answer them";
+
+  private static final Reply NO_TIME_LEFT =
+      Replies.overloaded("Too little time was left to send it; " + TOO_MANY_WRITES);
+
   final Discovery discovery;
   final WriteSession session;
   final Balancer balancer;
@@ -31,12 +39,10 @@ final class Router {
   /** Takes a call whose turn has come too late. No such call is sent. */
   private final Consumer<Call> onEnded;
 
-  // Within each of the first three queues, all calls wait for the same thing.
+  /** All of these wait for the same thing. */
   private final ArrayDeque<Call> reads = new ArrayDeque<>();
-  private final ArrayDeque<Call> writes = new ArrayDeque<>();
 
-  /** Writes that have their ids. Those that have none may be waiting for these to end. */
-  private final ArrayDeque<Call> retries = new ArrayDeque<>();
+  private final WriteLanes writes;
 
   /** Writes that have been refused repeatedly. Each pauses by itself. */
   private final ArrayDeque<Call> aside = new ArrayDeque<>();
@@ -47,8 +53,7 @@ final class Router {
   /** Reads and writes may share a connection, and take turns at its room. */
   private boolean readsGoFirst;
 
-  private final List<ArrayDeque<Call>> queues =
-      List.of(others, retries, writes, aside, reads, held);
+  private final List<ArrayDeque<Call>> queues = List.of(others, aside, reads, held);
 
   /** The time of the input being handled. */
   private long now;
@@ -70,6 +75,7 @@ final class Router {
     this.remotes = remotes;
     this.random = random;
     this.inFlight = inFlight;
+    this.writes = new WriteLanes(random);
     this.now = now;
     this.hedging = hedging;
     this.shedding = new LoadShedding(now);
@@ -113,26 +119,41 @@ final class Router {
   }
 
   void route(Call call) {
-    ArrayDeque<Call> queue = queueFor(call);
-    boolean mustQueue =
-        queue.equals(aside)
-            || (!queue.isEmpty() && !queue.equals(others))
-            || (queue.equals(writes) && !retries.isEmpty());
-    if (mustQueue || !trySend(call)) {
-      queue.add(call);
+    if (call.refused != null && call.refused.standsAside()) {
+      aside.add(call);
+    } else if (WriteLanes.takes(call)) {
+      WriteLane lane = writes.of(call, now);
+      if (lane.hasAnyBefore(call) || !trySend(call)) {
+        lane.add(call);
+      }
+    } else if (suitsAnyNode(call)) {
+      if (!reads.isEmpty() || !trySend(call)) {
+        reads.add(call);
+      }
+    } else if (!trySend(call)) {
+      others.add(call);
     }
   }
 
-  /** Decides who waits after a leader has called itself unavailable for a write. */
-  void onWriteRefused(Call call, Remote leader) {
+  /**
+   * Decides who waits after a leader has called itself unavailable for a write. A refusal for load
+   * holds up only the write's own lane.
+   */
+  void onWriteRefused(Attempt attempt, Reply refusal) {
+    Call call = attempt.call;
+    Remote leader = attempt.link.remote;
     RefusedWrite refused = call.refused;
     if (refused == null || !refused.leader.equals(leader)) {
       refused = new RefusedWrite(leader, random);
       call.refused = refused;
     }
-    if (!refused.onRefused(now)) {
+    boolean servesOthers = refused.onRefused(now);
+    if (attempt.window != null && refusal.getCause() == Cause.OVERLOADED) {
+      attempt.window.onRefused(now);
+    } else if (!servesOthers) {
       leader.pauseWrites(now);
-    } else if (call.stamped && !call.mayHappen()) {
+    }
+    if (servesOthers && call.stamped && !call.mayHappen()) {
       session.unstamp(call); // Or the session would fill up behind it.
     }
   }
@@ -161,10 +182,7 @@ final class Router {
     int waitingWrites = waitingWrites();
     // A leader that has served nothing since it refused a write is first probed with the others.
     drainAside(refused -> refused.isOvertaken() || !isAtLeader(refused));
-    drainInOrder(retries);
-    if (retries.isEmpty()) {
-      drainInOrder(writes);
-    }
+    writes.drain(this::trySend, now);
     drainAside(refused -> true);
     readsGoFirst |= waitingWrites() < waitingWrites;
     drainReads();
@@ -215,16 +233,18 @@ final class Router {
     }
   }
 
-  void send(Call call, Link link) {
+  private Attempt send(Call call, Link link) {
     if (call.isPrompt()) {
       link.remote.onSent(call, now);
     }
     if (call.pass != null) {
       call.request = call.request.toBuilder().setDecideBy(call.pass.value()).build();
-    } else if (call.request.hasDecideBy() || call.expires()) {
+    } else if (call.isBounded()) {
       call.request = call.request.toBuilder().setDecideBy(leaderClock.boundFor(call)).build();
     }
-    link.send(inFlight.add(call, link, now));
+    Attempt attempt = inFlight.add(call, link, now);
+    link.send(attempt);
+    return attempt;
   }
 
   /** Sends slow reads to a second node as well. */
@@ -272,7 +292,7 @@ final class Router {
   }
 
   private int waitingWrites() {
-    return retries.size() + writes.size() + aside.size();
+    return writes.size() + aside.size();
   }
 
   boolean holdsCalls() {
@@ -289,11 +309,26 @@ final class Router {
 
   /** Whether calls wait that not just any listener can answer. */
   boolean needsVoters() {
-    return waitingWrites() > 0
+    return writes.isAnyStalled(now)
+        || !aside.isEmpty()
         || others.stream().anyMatch(call -> call.node == null && !call.isPausing(now));
   }
 
   List<Call> removeWaiting(Predicate<Call> filter) {
+    List<Call> removed = removeFromQueues(filter);
+    writes.moveTo(removed, filter);
+    return removed;
+  }
+
+  /** Takes out the waiting calls whose time is up. */
+  List<Call> removeLate() {
+    Predicate<Call> isLate = call -> deadlines.isLate(call, now);
+    List<Call> removed = removeFromQueues(isLate);
+    writes.moveLateTo(removed, isLate, now);
+    return removed;
+  }
+
+  private List<Call> removeFromQueues(Predicate<Call> filter) {
     List<Call> removed = new ArrayList<>();
     queues.forEach(queue -> queue.removeIf(call -> filter.test(call) && removed.add(call)));
     return removed;
@@ -319,23 +354,19 @@ final class Router {
       return call.lastProblem;
     } else if (call.isRead()) {
       return balancer.problem();
+    } else if (WriteLanes.takes(call) && writes.of(call, now).isBusy(now)) {
+      return TOO_MANY_WRITES;
     }
     Remote leader = leader();
     return leader == null ? discovery.problem() : "the last known leader, " + leader.problem();
   }
 
-  private ArrayDeque<Call> queueFor(Call call) {
-    if (call.isRead()) {
-      boolean suitsAnyNode = call.node == null && call.tooSmall.isEmpty() && call.search == null;
-      return suitsAnyNode && call.pause == null ? reads : others;
-    }
-    if (call.refused != null && call.refused.standsAside()) {
-      return aside;
-    }
-    if (call.stamped) {
-      return retries;
-    }
-    return WriteSession.needsId(call) ? writes : others;
+  private static boolean suitsAnyNode(Call call) {
+    return call.isRead()
+        && call.node == null
+        && call.tooSmall.isEmpty()
+        && call.search == null
+        && call.pause == null;
   }
 
   /** Returns false if the call must wait. */
@@ -349,6 +380,10 @@ final class Router {
     if (!call.done && (now - call.deadline > 0 || call.hasEnded())) {
       onEnded.accept(call);
       return true;
+    }
+    WriteLane lane = WriteLanes.takes(call) ? writes.of(call, now) : null;
+    if (lane != null && lane.isHopeless(call, now)) {
+      call.finish(NO_TIME_LEFT, "");
     }
     if (call.done) {
       return true;
@@ -368,10 +403,16 @@ final class Router {
       Remote leader = leader();
       link = leader == null ? null : linkTo(leader, call, leader.isRefusingWrites(now));
     }
-    if (link == null || link.isFull() || (WriteSession.needsId(call) && !session.stamp(call))) {
+    if (link == null
+        || link.isFull()
+        || (lane != null && !lane.window.hasRoom(now))
+        || (WriteSession.needsId(call) && !session.stamp(call))) {
       return call.done;
     }
-    send(call, link);
+    Attempt attempt = send(call, link);
+    if (lane != null) {
+      lane.window.onSent(attempt);
+    }
     return true;
   }
 

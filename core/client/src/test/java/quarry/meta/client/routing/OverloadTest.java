@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.Replies;
@@ -32,7 +31,6 @@ class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(value = "journal/overload.md", withExceptions = AssertionError.class)
   void atThreeTimesTheLeadersPeakMostOfThatPeakIsStillWritten() {
     Request write =
         Request.newBuilder().setWrite(Write.newBuilder().setDelete(Delete.newBuilder())).build();

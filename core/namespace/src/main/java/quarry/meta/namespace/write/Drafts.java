@@ -20,6 +20,9 @@ final class Drafts {
 
   private static final long RETRY_MS = 50;
 
+  /** Distant or slow disks take long over a commit even when idle, so its work counts for less. */
+  private static final int UNCOMMITTED_DIVISOR = 4;
+
   private final long epoch;
   private final PipelineHost host;
   private final WriteLimits limits;
@@ -133,6 +136,19 @@ final class Drafts {
     if (uncommitted < limits.entriesInFlight()) {
       proposeOpen();
     }
+  }
+
+  /** Returns the work in entries that have been proposed, and not yet applied. */
+  long backlog(long appliedIndex) {
+    long work = 0;
+    for (Draft draft : proposed.reversed()) {
+      if (draft.index() != 0 && draft.index() <= appliedIndex) {
+        break;
+      }
+      long own = WriteLimits.work(draft.heldKeys(), draft.heldBytes());
+      work += draft.index() == 0 ? own / UNCOMMITTED_DIVISOR : own;
+    }
+    return work;
   }
 
   /** Removes and returns the oldest draft, if it was committed at or below the index. */

@@ -100,7 +100,7 @@ public final class Epoch {
     if (isFull()) {
       retireApplied();
     }
-    if (isFull()) {
+    if (isFull() && !attempt.isExempt()) {
       attempt.done().accept(WriteReplies.OVERLOADED);
       return;
     }
@@ -127,6 +127,18 @@ public final class Epoch {
   public void poll() {
     decideReady();
     drafts.proposeIfFewInFlight();
+  }
+
+  /**
+   * Returns how much {@linkplain PendingWrite#work work} waits for the readers, the quorum or the
+   * apply step, or the greatest number if memory is full. Writes that wait for others' locks do not
+   * count, since later ones can pass them.
+   */
+  public long backlog() {
+    retireApplied();
+    return isFull()
+        ? Long.MAX_VALUE
+        : undecided.readingWork() + drafts.backlog(state.views().position().index());
   }
 
   public boolean hasUndecided() {

@@ -2,6 +2,7 @@ package quarry.meta.namespace.write;
 
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 
@@ -11,7 +12,7 @@ import quarry.meta.protocol.wire.Request;
  */
 public final class PendingWrite {
   /** Reading this many old records would hold up the writes behind them. */
-  public static final int MIN_BULK_KEYS = 32;
+  public static final int MIN_BULK_KEYS = Limits.BULK_KEYS;
 
   /** Gives the caller, the write's id and its deadline. */
   final Request request;
@@ -55,6 +56,15 @@ public final class PendingWrite {
     this(Request.newBuilder().setCallerKeyId(callerKeyId).build(), op, done);
   }
 
+  public Request request() {
+    return request;
+  }
+
+  /** Returns whether it is an admin's or the leader's own. Those are few, and always let in. */
+  public boolean isExempt() {
+    return !request.hasWrite();
+  }
+
   /** Returns where its reply goes. */
   public Consumer<Reply> done() {
     return done;
@@ -78,6 +88,13 @@ public final class PendingWrite {
   /** Returns how many rows it sets out to change; at least 1, so that every request counts. */
   public int weight() {
     return weight;
+  }
+
+  /**
+   * Returns its {@link #weight}, or if its records are large, as many keys as would cost as much.
+   */
+  public long work() {
+    return WriteLimits.work(weight, cost);
   }
 
   /** Returns whether it is a batch so large that other writes may pass it. */

@@ -51,6 +51,7 @@ final class UndecidedWrites {
     /** Unfinished reads, and turns that have not come. */
     int awaited;
 
+    int unfinishedReads;
     int rounds;
     boolean hasFailed;
 
@@ -85,6 +86,8 @@ final class UndecidedWrites {
   private final Chain<Write> all = new Chain<>();
 
   private final Deque<Write> ready = new ArrayDeque<>();
+
+  private long readingWork;
 
   /** Keeps the compiler from dropping the loads of {@link #prefetch}. */
   @SuppressWarnings("unused")
@@ -172,6 +175,11 @@ final class UndecidedWrites {
 
   void forEach(Consumer<PendingWrite> action) {
     all.forEach(write -> action.accept(write.attempt));
+  }
+
+  /** Returns the work of the ordinary writes whose rows are being read. */
+  long readingWork() {
+    return readingWork;
   }
 
   boolean isEmpty() {
@@ -318,6 +326,7 @@ final class UndecidedWrites {
   /** Takes a read that returns how many bytes of records it has read. */
   private Runnable task(Write write, boolean mayStop, ToLongFunction<NamespaceView> read) {
     write.awaited++;
+    readingWork += write.unfinishedReads++ == 0 ? ordinaryWork(write) : 0;
     return () -> {
       Long bytes = null;
       try (NamespaceView view = state.views().acquire()) {
@@ -332,7 +341,12 @@ final class UndecidedWrites {
     };
   }
 
+  private static long ordinaryWork(Write write) {
+    return write.attempt.isBulk() ? 0 : write.attempt.weight();
+  }
+
   private void onRead(Write write, @Nullable Long bytes) {
+    readingWork -= --write.unfinishedReads == 0 ? ordinaryWork(write) : 0;
     write.progressNanos = host.nanoTime();
     if (bytes == null) {
       write.hasFailed = true;

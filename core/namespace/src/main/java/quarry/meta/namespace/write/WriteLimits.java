@@ -44,6 +44,9 @@ public record WriteLimits(
   /** Deciding and logging a write takes about this many times its bytes. */
   static final int MEMORY_PER_BYTE = 5;
 
+  /** A key with an ordinary record costs less. */
+  private static final int BYTES_PER_KEY = 512;
+
   public WriteLimits {
     Limits.require(sessionAnswers <= totalAnswers, "one session's outcomes must fit among all");
   }
@@ -62,9 +65,14 @@ public record WriteLimits(
         unloggedChanges);
   }
 
-  /** Of the ordinary writes that wait to be admitted, and again of the bulk ones. */
-  public long waitingBytes() {
-    return heldBytes / 2;
+  /** Of the ordinary writes that wait for the pipeline, and again of the bulk ones. */
+  public long waitingWork() {
+    return Math.min(heldKeys, heldBytes / 2 / BYTES_PER_KEY);
+  }
+
+  /** See {@link PendingWrite#work}. */
+  static long work(long keys, long bytes) {
+    return Math.max(keys, bytes / BYTES_PER_KEY);
   }
 
   /** Of each of the two filters that {@link WithheldBlobs} may have. */

@@ -16,8 +16,8 @@ public final class WriteReplies {
       Replies.error(ErrorCode.NOT_LEADER, "this node is not the leader");
   static final Reply OUTCOME_UNKNOWN =
       Replies.error(ErrorCode.OUTCOME_UNKNOWN, "the leader changed before the write was committed");
-  static final Reply OVERLOADED =
-      Replies.unavailable("the leader has too many writes in progress; retry shortly");
+  public static final Reply OVERLOADED =
+      Replies.overloaded("the leader has too many writes in progress; retry shortly");
   static final Reply UNREADABLE =
       Replies.unavailable(
           "the leader could not read the records in time, or has no room for them now; retry"

@@ -40,12 +40,16 @@ public final class ClientConnection implements RequestReader.Sink {
   private boolean draining;
 
   public ClientConnection(
-      Loop loop, ClientSocket socket, ConnectionBudget budget, RequestHandler requests) {
+      Loop loop,
+      ClientSocket socket,
+      ConnectionBudget budget,
+      WriteDoor door,
+      RequestHandler requests) {
     this.loop = loop;
     this.socket = socket;
     this.budget = budget;
     this.requests = requests;
-    this.reader = new RequestReader(budget, this);
+    this.reader = new RequestReader(budget, door, this);
     this.replies = new ReplyWriter(loop, socket, budget);
     // The reads that a closed connection left behind must finish, to give back their memory.
     this.share = new FairShare(() -> socket.isWritable() || !socket.isOpen(), this::throttle);

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.write.WriteReplies;
 import quarry.meta.protocol.Frames;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.PlainReads;
@@ -19,8 +20,8 @@ import quarry.meta.protocol.wire.Request;
 
 /**
  * Cuts a client's stream into requests, and pays for each before it is kept. One that cannot be
- * paid for is read past and refused. The plain reads in each piece of input go on in batches. Used
- * on the connection's loop.
+ * paid for is read past and refused, and so is a write that the leader has no room for. The plain
+ * reads in each piece of input go on in batches. Used on the connection's loop.
  */
 final class RequestReader {
   private static final ParseCost REQUEST = ParseCost.of(Request.getDescriptor());
@@ -49,6 +50,7 @@ final class RequestReader {
   private record Skipped(IdFinder id, Reply refusal) {}
 
   private final ConnectionBudget budget;
+  private final WriteDoor door;
   private final Sink sink;
   private int length;
   private int lengthBytesSeen;
@@ -61,7 +63,8 @@ final class RequestReader {
   /** Set only while input is being read. */
   private @Nullable PlainReads batch;
 
-  RequestReader(ConnectionBudget budget, Sink sink) {
+  RequestReader(ConnectionBudget budget, WriteDoor door, Sink sink) {
+    this.door = door;
     this.budget = budget;
     this.sink = sink;
   }
@@ -115,7 +118,9 @@ final class RequestReader {
       } else {
         byte[] bytes = Frames.scratch(length);
         in.readBytes(bytes, 0, length);
-        finishWhole(bytes);
+        if (!refuseUnparsed(bytes)) {
+          finishWhole(bytes);
+        }
       }
       return;
     } else if (budget.requests.take(Costs.ofFrame(length))) {
@@ -143,7 +148,7 @@ final class RequestReader {
       }
     } else if (bytes != null) {
       piece.readBytes(bytes, offset, piece.readableBytes());
-      if (missing == 0 && addToBatch(Unpooled.wrappedBuffer(bytes))) {
+      if (missing == 0 && (addToBatch(Unpooled.wrappedBuffer(bytes)) || refuseUnparsed(bytes))) {
         close();
       } else if (missing == 0) {
         finishGathered(bytes);
@@ -179,6 +184,24 @@ final class RequestReader {
     } else if (ended != null) {
       ended.release();
     }
+  }
+
+  /**
+   * Returns false unless the frame is a write that the leader has no room for. A client that names
+   * another's key id can only get its own write refused, or parsed in vain.
+   */
+  private boolean refuseUnparsed(byte[] bytes) throws IOException {
+    WriteOutline write = door.isCrowded() ? WriteOutline.of(bytes, length) : null;
+    if (write == null) {
+      return false;
+    }
+    String keyId = write.forwardedFor().isEmpty() ? budget.credential() : write.forwardedFor();
+    if (door.admits(keyId, write.session(), write.isBulk())) {
+      return false;
+    }
+    budget.onWrite();
+    sink.onRefused(write.id(), WriteReplies.OVERLOADED);
+    return true;
   }
 
   private void finishWhole(byte[] bytes) throws IOException {

@@ -19,6 +19,7 @@ import quarry.meta.protocol.RequestHandler;
 import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.requests.connection.ClientConnection;
 import quarry.meta.requests.connection.ClientSocket;
+import quarry.meta.requests.connection.WriteDoor;
 import quarry.meta.server.access.ShortcutTls;
 import quarry.meta.server.loop.NettyLoop;
 
@@ -39,10 +40,10 @@ final class ClientChannel extends SimpleChannelInboundHandler<ByteBuf> implement
   private final @Nullable ShortcutTls tls;
   private long showLifeAt;
 
-  ClientChannel(Channel channel, ConnectionBudget budget, RequestHandler requests) {
+  ClientChannel(Channel channel, ConnectionBudget budget, WriteDoor door, RequestHandler requests) {
     this.channel = channel;
     this.connection =
-        new ClientConnection(new NettyLoop(channel.eventLoop()), this, budget, requests);
+        new ClientConnection(new NettyLoop(channel.eventLoop()), this, budget, door, requests);
     channel.config().setWriteBufferWaterMark(UNREAD_REPLIES);
     this.tls = channel.pipeline().get(ShortcutTls.class);
     if (tls != null) {

@@ -35,6 +35,7 @@ import quarry.meta.protocol.wire.Hello;
 import quarry.meta.protocol.wire.PeerHello;
 import quarry.meta.protocol.wire.Welcome;
 import quarry.meta.requests.OutdatedCallers;
+import quarry.meta.requests.connection.WriteDoor;
 import quarry.meta.security.Holder;
 import quarry.meta.server.access.Access;
 
@@ -57,6 +58,7 @@ public final class NativePort {
 
   private final Welcome welcome;
   private final RequestHandler requests;
+  private final WriteDoor door;
   private final PeerNetwork peers;
   private final Replica replica;
   private final Access access;
@@ -67,6 +69,7 @@ public final class NativePort {
       String clusterId,
       String nodeId,
       RequestHandler requests,
+      WriteDoor door,
       PeerNetwork peers,
       Replica replica,
       Access access,
@@ -84,6 +87,7 @@ public final class NativePort {
             .setProcessId(peers.processId())
             .build();
     this.requests = requests;
+    this.door = door;
     this.peers = peers;
     this.replica = replica;
     this.access = access;
@@ -253,7 +257,7 @@ public final class NativePort {
                 .setVotersAdded(replica.votersAdded())
                 .setHistoryId(replica.gate().historyId())
                 .build());
-        channel.pipeline().addLast(new ClientChannel(channel, budget, news));
+        channel.pipeline().addLast(new ClientChannel(channel, budget, door, news));
       }
       // This passes on whatever followed the Hello.
       channel.pipeline().remove(decoder);

@@ -30,6 +30,7 @@ import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
+import quarry.meta.requests.connection.WriteDoor;
 
 /** What a client of a small node's native port can make it hold. */
 class ClientChannelTest {
@@ -144,6 +145,7 @@ class ClientChannelTest {
             new ClientChannel(
                 fresh,
                 ChannelBudgets.open(budget, fresh),
+                WriteDoor.OPEN,
                 call -> {
                   received.add(call.request());
                   unanswered.add(call::finish);

@@ -127,6 +127,24 @@ public record Setup(
         count);
   }
 
+  public Setup withWriteLimits(WriteLimits limits) {
+    return new Setup(
+        voters,
+        listeners,
+        latencyNanos,
+        syncNanos,
+        heartbeatNanos,
+        maxLagNanos,
+        retentionBytes,
+        batchBytes,
+        cachedEntries,
+        maxChildren,
+        snapshotBytesPerSecond,
+        mixedPaces,
+        limits,
+        zones);
+  }
+
   /** Gives each zone in turn, by the number in a name. */
   public String zoneOf(String name) {
     return zones == 0 ? Zones.NONE : "zone-" + Integer.parseInt(name.replaceAll("\\D", "")) % zones;

@@ -14,6 +14,7 @@ import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
+import quarry.meta.requests.RequestCounters;
 import quarry.meta.requests.connection.ClientConnection;
 import quarry.meta.requests.connection.ClientSocket;
 import quarry.meta.simulation.check.BoundedMemory;
@@ -45,6 +46,7 @@ public final class SimSocket implements ClientSocket, BoundedMemory.Holder {
   private final Caller caller;
   private final ConnectionBudget budget;
   private final ClientConnection connection;
+  private final RequestCounters counters = new RequestCounters();
   private final Queue<ByteBuf> arrived = new ArrayDeque<>();
   private final Queue<Unsent> unsent = new ArrayDeque<>();
 
@@ -66,7 +68,9 @@ public final class SimSocket implements ClientSocket, BoundedMemory.Holder {
     this.process = node.process();
     this.caller = caller;
     this.budget = node.clients().budget().open(address, new BudgetHost());
-    this.connection = new ClientConnection(new ProcessLoop(process), this, budget, this::serve);
+    this.connection =
+        new ClientConnection(
+            new ProcessLoop(process), this, budget, node.writePath().door(counters), this::serve);
   }
 
   /** As a client writes it. */
@@ -188,6 +192,9 @@ public final class SimSocket implements ClientSocket, BoundedMemory.Holder {
     try {
       while (open && reading && !arrived.isEmpty()) {
         connection.onInput(arrived.remove());
+      }
+      if (counters.refusedWrites.sumThenReset() > 0) {
+        world.hit(Probe.WRITE_REFUSED_UNPARSED, node.machine().id());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -134,7 +134,7 @@ public final class SimClient {
     /** Returns false if the node has no room for the connection. */
     private boolean open(Node at) {
       socket = at.clients().accept("host" + host, this);
-      boolean admitted = socket.budget().admitClient("client");
+      boolean admitted = socket.budget().admitClient("");
       if (closed || !admitted) {
         hangUp();
       }
