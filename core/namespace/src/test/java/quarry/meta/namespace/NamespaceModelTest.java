@@ -41,6 +41,13 @@ class NamespaceModelTest {
     new Scenario(new Random(seed)).run();
   }
 
+  @Property(tries = 100)
+  void alsoWhenRowsShareReads(@ForAll long seed) {
+    Scenario scenario = new Scenario(new Random(seed));
+    scenario.node.rowsPerRead = 4;
+    scenario.run();
+  }
+
   private record Sent(Request request, CompletableFuture<Reply> reply) {}
 
   private static final class Scenario {

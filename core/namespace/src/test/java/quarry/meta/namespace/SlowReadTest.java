@@ -5,6 +5,7 @@ import static quarry.meta.namespace.Requests.put;
 import static quarry.meta.namespace.Requests.putIfAbsent;
 import static quarry.meta.namespace.Requests.request;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Rename;
+import quarry.meta.protocol.wire.Reply;
 
 /** Which writes wait for one whose read is slow. */
 class SlowReadTest {
@@ -28,6 +30,24 @@ class SlowReadTest {
     node.pipeline.poll();
 
     assertThat(node.reads).hasSize(45);
+  }
+
+  @Test
+  void rowsThatShareATaskComeBackEachByItself() {
+    node.rowsPerRead = 3;
+    List<Reply> replies = new ArrayList<>();
+    List.of("slow", "declined", "quick")
+        .forEach(key -> node.pipeline.submit(request(put(key, "e")), replies::add));
+    node.pipeline.poll();
+    assertThat(node.reads).hasSize(1);
+    List<Runnable> hasRead = node.readAndHold();
+
+    finish(hasRead.subList(0, 1));
+    assertThat(replies).hasSize(1);
+    assertThat(node.stat("quick").getEtag()).isEqualTo("e");
+
+    finish(hasRead.subList(1, hasRead.size()));
+    assertThat(replies).hasSize(3).allMatch(reply -> reply.getError() == ErrorCode.OK);
   }
 
   @Test

@@ -50,6 +50,7 @@ final class TestNode implements PipelineHost {
   long historyId = Requests.FIRST_TOKEN.getHistoryId();
   final List<String> outdated = new ArrayList<>();
   String spaceProblem = "";
+  int rowsPerRead = 1;
   boolean clocksAgree = true;
   long nanos;
   long wallMillis = 1_000;
@@ -280,6 +281,11 @@ final class TestNode implements PipelineHost {
   @Override
   public void runRead(Runnable task) {
     reads.add(task);
+  }
+
+  @Override
+  public int rowsPerRead() {
+    return rowsPerRead;
   }
 
   @Override

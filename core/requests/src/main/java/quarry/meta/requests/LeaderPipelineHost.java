@@ -40,6 +40,11 @@ final class LeaderPipelineHost implements PipelineHost {
   }
 
   @Override
+  public int rowsPerRead() {
+    return threads.rowsPerRead();
+  }
+
+  @Override
   public void runBulkRead(Runnable task) {
     reads.startBulk(task);
   }

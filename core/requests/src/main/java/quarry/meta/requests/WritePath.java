@@ -34,6 +34,11 @@ public final class WritePath {
     /** Runs tasks that may wait for the disk, many at a time. */
     void read(Runnable task);
 
+    /** The most rows that share one {@link #read}. */
+    default int rowsPerRead() {
+      return 1;
+    }
+
     /** As {@link #read}, for tasks that come in floods and must not delay the others. */
     default void readBulk(Runnable task) {
       read(task);

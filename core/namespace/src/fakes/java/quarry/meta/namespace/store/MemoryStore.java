@@ -119,6 +119,19 @@ public final class MemoryStore implements OrderedStore {
       return rows.get(key);
     }
 
+    /** Uses all the freedom that a real store has. */
+    @Override
+    public void getEach(List<byte[]> keys, RowReceiver receiver) {
+      for (int place = keys.size() - 1; place >= 0; place--) {
+        if (place % 3 == 1) {
+          receiver.onDeclined(place);
+        } else {
+          receiver.onRow(place, get(keys.get(place)));
+          receiver.beforeWait();
+        }
+      }
+    }
+
     @Override
     public StoreCursor cursor(byte[] from, byte[] to) {
       return new TreeCursor(this, from, to);

@@ -12,6 +12,16 @@ public interface StoreView extends AutoCloseable {
     return keys.stream().map(this::get).toArray(byte[][]::new);
   }
 
+  /**
+   * Reads the keys at once, so that one's wait for the disk holds up no other. Returns when the
+   * receiver has been told of each, in any order, on this thread.
+   */
+  default void getEach(List<byte[]> keys, RowReceiver receiver) {
+    for (int i = 0; i < keys.size(); i++) {
+      receiver.onDeclined(i);
+    }
+  }
+
   /** Returns a cursor placed before the first row from {@code from} and below {@code to}. */
   StoreCursor cursor(byte[] from, byte[] to);
 

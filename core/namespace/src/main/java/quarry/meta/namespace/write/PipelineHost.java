@@ -16,6 +16,11 @@ public interface PipelineHost {
    */
   void runRead(Runnable task);
 
+  /** The most rows of ordinary writes that share one {@link #runRead}. */
+  default int rowsPerRead() {
+    return 1;
+  }
+
   /** As {@link #runRead}, for a bulk write. These tasks must leave room for the others. */
   void runBulkRead(Runnable task);
 

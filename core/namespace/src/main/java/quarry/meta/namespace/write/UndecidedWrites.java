@@ -73,12 +73,42 @@ final class UndecidedWrites {
     }
   }
 
+  /** One row of a write, which {@link Write#awaited} counts until it has been read. */
+  private final class WantedRow implements RowBatches.Wanted {
+    private final Write write;
+    private final RowRead row;
+    private final boolean mayStop;
+
+    WantedRow(Write write, RowRead row, boolean mayStop) {
+      this.write = write;
+      this.row = row;
+      this.mayStop = mayStop;
+    }
+
+    @Override
+    public RowRead row() {
+      return row;
+    }
+
+    @Override
+    public void onRead() {
+      UndecidedWrites.this.onRead(write, (long) row.storedBytes());
+    }
+
+    @Override
+    public void readAlone() {
+      host.runRead(task(write, mayStop, view -> row.load(state.rowCache(), view)));
+      onArrived(write);
+    }
+  }
+
   private final AppliedState state;
   private final PipelineHost host;
   private final OldRecordBytes old;
   private final PendingRows pending;
   private final BucketRows buckets;
   private final RangeScans scans;
+  private final RowBatches batches;
   private final Predicate<PendingWrite> decide;
   private final KeyLocks<Write> locks = new KeyLocks<>(this::onArrived);
 
@@ -110,6 +140,7 @@ final class UndecidedWrites {
     this.pending = pending;
     this.buckets = buckets;
     this.scans = scans;
+    this.batches = new RowBatches(state, host, old);
     this.decide = decide;
   }
 
@@ -134,6 +165,7 @@ final class UndecidedWrites {
         readMissing(write);
       }
     }
+    batches.send();
   }
 
   /**
@@ -149,7 +181,7 @@ final class UndecidedWrites {
     for (int keys = 0; !ready.isEmpty(); ) {
       if (keys >= MAX_KEYS_PER_TURN) {
         host.runOnPipeline(() -> {});
-        return;
+        break;
       }
       Write write = ready.remove();
       keys += write.attempt.weight();
@@ -165,6 +197,7 @@ final class UndecidedWrites {
         readMissing(write);
       }
     }
+    batches.send();
   }
 
   /** Returns an index that every undecided write's reads reflect, and so will later writes'. */
@@ -295,7 +328,8 @@ final class UndecidedWrites {
     }
     if (missing.size() < PendingWrite.MIN_BULK_KEYS) {
       for (RowRead row : missing) {
-        host.runRead(task(write, mayStop, view -> row.load(state.rowCache(), view)));
+        write.awaited++;
+        batches.add(new WantedRow(write, row, mayStop));
       }
     } else {
       for (int from = 0; from < missing.size(); from += BULK_KEYS_PER_TASK) {

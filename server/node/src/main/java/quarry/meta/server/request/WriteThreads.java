@@ -25,6 +25,9 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
    */
   private static final int READERS = 128;
 
+  /** Half a millisecond of work, so that a wake-up is a few percent of it. */
+  private static final int ROWS_PER_READ = 128;
+
   /** Most of a bulk load's reads end at a filter, and these leave most of a disk to the others. */
   private static final int BULK_READERS = 16;
 
@@ -75,6 +78,11 @@ public final class WriteThreads implements WritePath.Threads, AutoCloseable {
   @Override
   public void read(Runnable task) {
     runOn(readers, timed(reads.ordinary(), task));
+  }
+
+  @Override
+  public int rowsPerRead() {
+    return ROWS_PER_READ;
   }
 
   @Override

@@ -37,6 +37,7 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
   private static final long EVENT_BYTES = 32;
   private static final long EVENT_RES = 16;
   private static final long TIMESPEC_BYTES = 16;
+  private static final long TIMESPEC_NANOS = 8;
 
   private record Read(Folder.Reader file, long offset, int length, Done done) {}
 
@@ -46,7 +47,7 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
   private final MemorySegment blocks = arena.allocate(DEPTH * IOCB_BYTES, Long.BYTES);
   private final MemorySegment pointers = arena.allocate(JAVA_LONG, DEPTH);
   private final MemorySegment events = arena.allocate(DEPTH * EVENT_BYTES, Long.BYTES);
-  private final MemorySegment noWait = arena.allocate(TIMESPEC_BYTES, Long.BYTES);
+  private final MemorySegment timeout = arena.allocate(TIMESPEC_BYTES, Long.BYTES);
 
   private final Deque<Read> waiting = new ArrayDeque<>();
   private final @Nullable Read[] started = new Read[DEPTH];
@@ -121,9 +122,27 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
 
   /** Reports the reads that have ended, and starts those that waited for their places. */
   public void reap() {
+    reap(0, 0);
+  }
+
+  /**
+   * As {@link #reap}, for a thread that has no loop. It first waits until all reads have ended, or
+   * for under a second.
+   */
+  public void awaitAll(long mostNanos) {
+    reap(DEPTH - freeCount, mostNanos);
+  }
+
+  /** As {@link #awaitAll}, but one read is enough. */
+  public void awaitOne(long mostNanos) {
+    reap(1, mostNanos);
+  }
+
+  private void reap(int least, long mostNanos) {
     if (freeCount == DEPTH) {
       return;
     }
+    timeout.set(JAVA_LONG, TIMESPEC_NANOS, mostNanos);
     long count;
     try {
       count =
@@ -131,10 +150,10 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
               "io_getevents",
               Libc.SYS_IO_GETEVENTS,
               context,
-              0,
+              least,
               DEPTH,
               events.address(),
-              noWait.address());
+              timeout.address());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

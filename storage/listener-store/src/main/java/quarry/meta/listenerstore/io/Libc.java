@@ -34,6 +34,7 @@ final class Libc {
   static final long SYS_IO_GETEVENTS = ARM ? 4 : 208;
   static final long SYS_EVENTFD2 = ARM ? 19 : 290;
   static final long SYS_MADVISE = ARM ? 233 : 28;
+  static final long SYS_FADVISE = ARM ? 223 : 221;
 
   static final int ENOENT = 2;
   static final int EINTR = 4;
@@ -82,6 +83,22 @@ final class Libc {
           ERRNO,
           Linker.Option.firstVariadicArg(1));
 
+  /** As native libraries find it, so that a preloaded library sees our reads of their files too. */
+  private static final class Linked {
+    private static final MethodHandle DLSYM =
+        bind("dlsym", FunctionDescriptor.of(JAVA_LONG, ADDRESS, ADDRESS));
+
+    static final MethodHandle PREAD = LINKER.downcallHandle(find("pread64"), TRANSFER, ERRNO);
+
+    private static MemorySegment find(String symbol) {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment name = arena.allocateFrom(symbol);
+        return MemorySegment.ofAddress(
+            invoke(_ -> (long) DLSYM.invokeExact(MemorySegment.NULL, name), MemorySegment.NULL));
+      }
+    }
+  }
+
   private interface Call {
     long make(MemorySegment state) throws Throwable;
   }
@@ -106,6 +123,11 @@ final class Libc {
   static long pread(int fd, MemorySegment into, long offset) throws IOException {
     return call(
         "read", state -> (long) PREAD.invokeExact(state, fd, into, into.byteSize(), offset));
+  }
+
+  static long linkedPread(int fd, MemorySegment into, long offset) throws IOException {
+    return call(
+        "read", state -> (long) Linked.PREAD.invokeExact(state, fd, into, into.byteSize(), offset));
   }
 
   static long pwrite(int fd, MemorySegment from, long offset) throws IOException {

@@ -15,6 +15,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import quarry.meta.namespace.store.Row;
 import quarry.meta.namespace.store.StoreException;
+import quarry.meta.storage.rocks.lookup.TableLookups;
 
 /**
  * Puts sorted batches into RocksDB, each whole or not at all, on one thread. A batch that would
@@ -23,6 +24,7 @@ import quarry.meta.namespace.store.StoreException;
 final class BatchWriter implements AutoCloseable {
   private final RocksDB db;
   private final Options options;
+  private final TableLookups lookups;
 
   /** Not part of the store, and left behind only by a crash or a failure. */
   private final Path incoming;
@@ -30,7 +32,8 @@ final class BatchWriter implements AutoCloseable {
   private final WriteOptions unlogged = new WriteOptions().setDisableWAL(true);
   private final WriteBatch batch = new WriteBatch();
 
-  BatchWriter(RocksDB db, Options options) {
+  BatchWriter(RocksDB db, Options options, TableLookups lookups) {
+    this.lookups = lookups;
     this.db = db;
     this.options = options;
     this.incoming = Path.of(db.getName(), "incoming.tmp");
@@ -40,8 +43,10 @@ final class BatchWriter implements AutoCloseable {
     try {
       if (bytes < options.writeBufferSize()) {
         insert(sorted);
+        lookups.onInserted(sorted);
       } else {
         ingest(sorted);
+        lookups.onIngested();
       }
     } catch (RocksDBException e) {
       throw RocksStore.failure("write", e);
@@ -52,6 +57,7 @@ final class BatchWriter implements AutoCloseable {
 
   /** Tables that lie within the range go at once, and its other rows when they are compacted. */
   void deleteRange(byte[] from, byte[] to) {
+    lookups.onDiscarded(from, to);
     try {
       db.deleteFilesInRanges(db.getDefaultColumnFamily(), List.of(from, to), false);
       db.deleteRange(unlogged, from, to);

@@ -8,6 +8,7 @@ import org.rocksdb.TableProperties;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.storage.UnusableFolderException;
+import quarry.meta.storage.rocks.lookup.TableLookups;
 
 /**
  * Bounds the memory for indexes and filters. Every write looks at a dozen filters, so an open table
@@ -19,7 +20,7 @@ import quarry.meta.storage.UnusableFolderException;
  * <p>Filters cannot give way, and past a container's limit the kernel would end the process without
  * a word. So as it grows this warns, then asks for no new keys, and last refuses to open.
  */
-final class IndexMemory {
+final class IndexMemory implements TableLookups.Room {
   private static final Logger LOG = LoggerFactory.getLogger(IndexMemory.class);
 
   /** The list of parts is at worst a thirtieth of an index, with keys of 1 KiB. */
@@ -72,8 +73,7 @@ final class IndexMemory {
 
   /** Returns whether new keys must stop. Warns at each step of growth. One thread at a time. */
   boolean isFull() throws RocksDBException {
-    long held = db.getLongProperty("rocksdb.estimate-table-readers-mem");
-    long percent = 100 * (held + db.getLongProperty("rocksdb.block-cache-usage")) / roomBytes;
+    long percent = 100 * usedBytes() / roomBytes;
     if (percent >= nextWarningPercent) {
       nextWarningPercent = percent + PERCENT_PER_WARNING;
       LOG.warn(
@@ -82,6 +82,22 @@ final class IndexMemory {
           percent, roomBytes >> 20, FULL_PERCENT, ADVICE);
     }
     return percent >= FULL_PERCENT;
+  }
+
+  /** The copies give way as RocksDB's own grow, and are gone by the first warning. */
+  @Override
+  public long forCopies() throws RocksDBException {
+    return roomBytes / 100 * FIRST_WARNING_PERCENT - usedBytes();
+  }
+
+  @Override
+  public long forRows() throws RocksDBException {
+    return roomBytes - usedBytes();
+  }
+
+  private long usedBytes() throws RocksDBException {
+    return db.getLongProperty("rocksdb.estimate-table-readers-mem")
+        + db.getLongProperty("rocksdb.block-cache-usage");
   }
 
   private static Collection<TableProperties> tables(RocksDB db) throws RocksDBException {

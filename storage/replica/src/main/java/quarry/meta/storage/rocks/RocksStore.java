@@ -30,6 +30,7 @@ import quarry.meta.namespace.store.StoreView;
 import quarry.meta.storage.DamagedDataException;
 import quarry.meta.storage.DiskStore;
 import quarry.meta.storage.rocks.gaps.DeletedRanges;
+import quarry.meta.storage.rocks.lookup.TableLookups;
 
 /**
  * An {@link OrderedStore} in one folder. RocksDB's own write-ahead log is off, because the Raft log
@@ -63,6 +64,7 @@ public final class RocksStore implements DiskStore {
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
   private final ExecutorService counter =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("store-count").daemon().factory());
+  private final TableLookups lookups;
   private final BatchWriter writer;
   private final WriteBehind recent;
   private final DeletedRanges deleted;
@@ -88,8 +90,12 @@ public final class RocksStore implements DiskStore {
     this.indexes = new IndexMemory(db, store.indexBytes());
     this.preload = opened.readOnly() ? null : new IndexPreload(db, opened.options());
     this.compaction = new CompactionPace(db, opened.limiter());
-    this.writer = new BatchWriter(db, opened.options());
-    this.recent = new WriteBehind(new RocksView(db, cursors), store.batchBytes(), this::writeBatch);
+    this.lookups = new TableLookups(db, indexes, store.bufferBytes());
+    if (!opened.readOnly()) {
+      lookups.start();
+    }
+    this.writer = new BatchWriter(db, opened.options(), lookups);
+    this.recent = new WriteBehind(writtenRows(), store.batchBytes(), this::writeBatch);
     this.deleted =
         new DeletedRanges(recent::write, recent::view, counter, System::nanoTime, CELL_ROWS);
   }
@@ -283,6 +289,7 @@ public final class RocksStore implements DiskStore {
       counter.close();
       compaction.close();
       recent.close();
+      lookups.close();
       cursors.clear();
       writer.close();
       opened.close();
@@ -298,7 +305,12 @@ public final class RocksStore implements DiskStore {
       bytesSinceSweep = 0;
       cursors.clear();
     }
-    return new RocksView(db, cursors);
+    return writtenRows();
+  }
+
+  private StoreView writtenRows() {
+    RocksView view = new RocksView(db, cursors);
+    return opened.readOnly() ? view : lookups.inFrontOf(view, view.sequence());
   }
 
   private void startFlush() {

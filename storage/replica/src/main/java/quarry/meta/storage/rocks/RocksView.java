@@ -33,6 +33,10 @@ final class RocksView implements StoreView {
     this.options = new ReadOptions().setSnapshot(snapshot).setFillCache(false);
   }
 
+  long sequence() {
+    return snapshot.getSequenceNumber();
+  }
+
   @Override
   public byte @Nullable [] get(byte[] key) {
     try {

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.RowReceiver;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
@@ -245,6 +246,22 @@ final class WriteBehind implements AutoCloseable {
         values[below.get(i)] = stored[i];
       }
       return values;
+    }
+
+    @Override
+    public void getEach(List<byte[]> keys, RowReceiver receiver) {
+      List<byte[]> below = new ArrayList<>(keys.size());
+      int[] places = new int[keys.size()];
+      for (int i = 0; i < places.length; i++) {
+        Row row = buffered(keys.get(i));
+        if (row == null) {
+          places[below.size()] = i;
+          below.add(keys.get(i));
+        } else {
+          receiver.onRow(i, row.value());
+        }
+      }
+      await(base.rows).getEach(below, receiver.at(places));
     }
 
     private @Nullable Row buffered(byte[] key) {

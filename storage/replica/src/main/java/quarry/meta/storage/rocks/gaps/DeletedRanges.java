@@ -14,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.RowReceiver;
 import quarry.meta.namespace.store.StoreCursor;
 import quarry.meta.namespace.store.StoreException;
 import quarry.meta.namespace.store.StoreView;
@@ -211,6 +212,11 @@ public final class DeletedRanges {
     @Override
     public byte[] @Nullable [] getAll(List<byte[]> keys) {
       return rows.getAll(keys);
+    }
+
+    @Override
+    public void getEach(List<byte[]> keys, RowReceiver receiver) {
+      rows.getEach(keys, receiver);
     }
 
     @Override

@@ -1,0 +1,224 @@
+package quarry.meta.storage.rocks.lookup;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import quarry.meta.namespace.store.Row;
+import quarry.meta.namespace.store.StoreView;
+
+/**
+ * Follows the tables of one store, for its views to search.
+ *
+ * <p>Invariant: every write that a view includes is in the published tables, or its key is among
+ * the {@link UnflushedKeys} after their {@link TableSet#flushed}, or among the discarded ones. So
+ * the writing thread reports each write here before it makes a view. The published tables may lag
+ * behind flushes and compactions, which change no row of an open view.
+ */
+public final class TableLookups implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(TableLookups.class);
+
+  /** Tables that RocksDB has deleted keep their space for about this long. */
+  private static final long PERIOD_MS = 100;
+
+  /** Each that is loaded takes two descriptors, so together they take an eighth at most. */
+  private static final long MAX_TABLES =
+      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+          ? unix.getMaxFileDescriptorCount() / 16
+          : 0;
+
+  /** The memory that RocksDB's own filters and indexes leave, in bytes. */
+  public interface Room {
+    /** For second copies of them. Keys of a table that has none are left to RocksDB. */
+    long forCopies() throws RocksDBException;
+
+    /** For those copies and the page cache together. */
+    long forRows() throws RocksDBException;
+  }
+
+  private final RocksDB db;
+  private final Room room;
+  private final UnflushedKeys unflushed;
+  private final DirectReads direct = new DirectReads();
+  private final ScheduledExecutorService follower =
+      new ScheduledThreadPoolExecutor(
+          1, Thread.ofPlatform().name("table-lookups").daemon().factory());
+
+  /** Null while RocksDB must answer everything. Written under this. */
+  private volatile @Nullable TableSet published;
+
+  private volatile KeyHull discarded = KeyHull.EMPTY;
+  private volatile boolean exceedsMemory;
+  private volatile boolean isOn;
+
+  // Guarded by this. The newest set may be waiting for its tables to be loaded.
+  private TableSet newest = TableSet.none();
+  private long publishedNumber;
+
+  /** RocksDB's count of its changes, as last followed. */
+  private volatile long followed = -1;
+
+  /**
+   * @param bufferBytes the size of RocksDB's write buffers
+   */
+  public TableLookups(RocksDB db, Room room, long bufferBytes) {
+    this.db = db;
+    this.room = room;
+    this.unflushed = new UnflushedKeys(bufferBytes);
+  }
+
+  /** Call it before the first write. Tables are loaded in the background. */
+  @SuppressWarnings("FutureReturnValueIgnored") // It runs until the thread is closed.
+  public void start() {
+    isOn = RocksFunctions.areExported();
+    if (isOn) {
+      refresh(0);
+      follower.scheduleWithFixedDelay(this::follow, 0, PERIOD_MS, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Takes over a snapshot of RocksDB, which has this sequence number. */
+  public StoreView inFrontOf(StoreView rocks, long sequence) {
+    return new LookupView(this, rocks, sequence);
+  }
+
+  /** On the writing thread, once the rows are in RocksDB's write buffer. */
+  public void onInserted(List<Row> rows) {
+    if (isOn) {
+      long sequence = db.getLatestSequenceNumber();
+      rows.forEach(row -> unflushed.add(RocksFunctions.filterHash(row.key()), sequence));
+    }
+  }
+
+  /** On the writing thread, once RocksDB has taken a whole table, after flushing all before it. */
+  public void onIngested() {
+    if (isOn) {
+      refresh(1);
+    }
+  }
+
+  /** On the writing thread, before a range is deleted. */
+  public void onDiscarded(byte[] from, byte[] to) {
+    discarded = discarded.with(from, to);
+  }
+
+  /** Call it after the last write. */
+  @Override
+  public void close() {
+    isOn = false;
+    follower.close();
+    synchronized (this) {
+      publish(null);
+      release(newest);
+    }
+    direct.close();
+  }
+
+  /** The caller must {@link #release} the result. */
+  @Nullable TableSet acquire() {
+    TableSet tables = published;
+    while (tables != null && !tables.retain()) {
+      tables = published;
+    }
+    return tables;
+  }
+
+  void release(TableSet tables) {
+    if (tables.release()) {
+      try {
+        follower.execute(tables::free);
+      } catch (RejectedExecutionException closed) {
+        tables.free();
+      }
+    }
+  }
+
+  /** Returns null if the key's row at this sequence may be in no table yet. */
+  @Nullable Lookup begin(TableSet tables, byte[] key, long sequence, BlockCursor cursor) {
+    long hash = RocksFunctions.filterHash(key);
+    boolean mayBeNewer =
+        sequence > tables.flushed
+            && (unflushed.mayBeAfter(hash, tables.flushed) || discarded.contains(key));
+    return mayBeNewer ? null : new Lookup(tables, key, hash, sequence, cursor);
+  }
+
+  /** Null while the page cache has room for every block, so that each is read only once. */
+  @Nullable DirectReads directReads() {
+    return exceedsMemory ? direct : null;
+  }
+
+  private void follow() {
+    try {
+      long changes = db.getLongProperty("rocksdb.current-super-version-number");
+      if (changes != followed) {
+        followed = changes;
+        refresh(MAX_TABLES);
+      }
+    } catch (RocksDBException e) {
+      LOG.warn("Cannot tell whether the tables have changed", e);
+    }
+  }
+
+  /** Lists the tables, loads the first few that fit, and publishes them unless newer ones are. */
+  private void refresh(long mostToLoad) {
+    try {
+      long forCopies = room.forCopies();
+      TableSet tables = relist(forCopies);
+      try {
+        long left = forCopies - tables.heldBytes();
+        for (Table table : tables.tables().stream().limit(mostToLoad).toList()) {
+          if (isOn && table.index() == null) {
+            table.load(left);
+            left -= table.heldBytes();
+          }
+        }
+        exceedsMemory = tables.bytes > room.forRows() - tables.heldBytes();
+      } finally {
+        publishUnlessOutdated(tables);
+      }
+    } catch (RocksDBException e) {
+      LOG.warn("Cannot list the tables, so RocksDB looks up every key for now", e);
+      withdraw();
+    }
+  }
+
+  private synchronized TableSet relist(long roomBytes) throws RocksDBException {
+    TableSet old = newest;
+    newest = old.relist(db, roomBytes);
+    release(old);
+    var _ = newest.retain();
+    return newest;
+  }
+
+  private synchronized void publishUnlessOutdated(TableSet tables) {
+    if (tables.number > publishedNumber) {
+      publishedNumber = tables.number;
+      publish(tables);
+    } else {
+      release(tables);
+    }
+  }
+
+  /** No set that has been listed so far will be published. */
+  private synchronized void withdraw() {
+    publishedNumber = newest.number;
+    followed = -1;
+    publish(null);
+  }
+
+  private void publish(@Nullable TableSet tables) {
+    TableSet old = published;
+    published = tables;
+    if (old != null) {
+      release(old);
+    }
+  }
+}
