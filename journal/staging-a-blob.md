@@ -18,7 +18,7 @@ Only the last was built. The others were judged by reading the leader's code.
 
 ## What the choice lost, and what replaces it
 
-- **A completion fails once its upload is aborted, and a put does not.** The put has no birth token, so the leader refuses a location that it has announced as free. It cannot in a bucket that was made again without counts, and a leader of 0.5.0 never does. So the store confirms a write only if its own abort then finds the upload open, and otherwise answers 504. In those two cases the record can still name a freed blob.
+- **A completion fails once its upload is aborted, and a put does not.** The put has no birth token, so the leader refuses a location that it has announced as free. In a bucket that was made again without counts it does so for only 15 minutes, which [a stalled writer could outlast](bugs/stalled-put-outlasts-the-leaders-memory.md). A leader of an earlier release may not refuse it at all. So the store confirms a write only if its own abort then finds the upload open, and otherwise answers 504.
 - **The declared length also reserved the quota.** Without that, a tenant could fill the volume with writes that it never ends. `StagedBytes` refuses a body that could fit in no case, and answers 503 while a bucket's running writes exceed its quota by 64 MiB. Each store process counts for itself.
 
 ## Costs

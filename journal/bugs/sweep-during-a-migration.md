@@ -14,10 +14,15 @@ The leader keeps such blobs in parts of no object, which no listing of a snapsho
 
 ## Fix
 
-A sweep asks every bucket whether dropped blobs wait, before its snapshot and just after. If any do, the collector follows the stream without saving its cursor, and sweeps once that migration is finished. That costs two reads for each bucket.
+A sweep deletes a blob only on the leader's word. It offers each location that its snapshot lacks as a part of a hidden upload, with no birth token. The leader refuses that only if nothing holds the location, seen or unseen, and then no later put can name it. If it is taken, the stream tells when the blob is free.
 
-That read cannot be pinned. So a blob is still missed if its bucket's first drop, an import that names it and `migration finish` all fall between the two questions, with the snapshot after the drop.
+The first fix asked every bucket whether dropped blobs wait, before the snapshot and after it, and put the sweep off if any did. That read cannot be pinned. So a blob was still lost if a drop, the snapshot, an import that names it and `migration finish` all fell between the two questions. A second snapshot would only have needed a second migration.
 
 ## Test
 
-`ObjectStoreMishapsTest.aSweepWaitsForAMigrationThatKeepsBlobs`.
+`ObjectStoreMishapsTest.aSweepSparesABlobWhoseOnlyHolderNoSnapshotShows`. It sweeps while the blob is hidden, which is the state that the race gave the snapshot. No test has the race's own timing.
+
+## Cost
+
+A round trip to the leader for each dead blob that a sweep finds, one at a time. It was not timed. A sweep no longer waits for a migration.
+Below format level 4 the leader takes some dead locations and announces them again, and `upgrade` then names the store as a caller without birth tokens.

@@ -130,7 +130,16 @@ public final class BlobFolder {
         parts.group(1) == null ? root.resolve(bucket).resolve(location) : root.resolve(location));
   }
 
-  /** The same, unless the blob was stored for another bucket. */
+  /** Returns the location of one of the {@link #ownBlobs}. */
+  String locationOf(Path ownBlob) {
+    return root.relativize(ownBlob).toString();
+  }
+
+  boolean hasFolder(String bucket) {
+    return Files.isDirectory(root.resolve(bucket));
+  }
+
+  /** As {@link #fileOf}, unless the blob was stored for another bucket. */
   Optional<Path> servedFileOf(String bucket, String location) {
     return fileOf(bucket, location).filter(file -> root.resolve(bucket).equals(file.getParent()));
   }
@@ -182,8 +191,7 @@ public final class BlobFolder {
 
   /** Leaves out the files that were moved in, since their records may be yet to come. */
   List<Path> ownBlobs(String bucket) throws IOException {
-    Path folder = root.resolve(bucket);
-    return Files.isDirectory(folder) ? list(folder, ownPrefix + "*") : List.of();
+    return hasFolder(bucket) ? list(root.resolve(bucket), ownPrefix + "*") : List.of();
   }
 
   private List<Path> list(Path folder, String glob) throws IOException {

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,11 +17,9 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import quarry.meta.client.BucketDetails;
-import quarry.meta.client.BucketInfo;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.InterruptedCallException;
@@ -65,11 +64,8 @@ public final class Collector {
   /** Dead blobs that could not be deleted. Each round tries them again. */
   private Set<Path> undeleted = Set.of();
 
-  /** The saved cursor has left the log, or a sweep had to wait. */
+  /** The saved cursor has left the log. */
   private boolean mustSweep;
-
-  /** The bucket whose migration keeps a sweep from running, if one is owed. */
-  private @Nullable String sweepWaitsFor;
 
   /** Why the cursor was not saved in the last round, so that this is logged once. */
   private String obstacle = "";
@@ -98,7 +94,7 @@ public final class Collector {
       } catch (QuarryException e) {
         switch (e.code()) {
           case CURSOR_COMPACTED -> mustSweep = true;
-          case UNAVAILABLE, OUTCOME_UNKNOWN, PIN_LOST -> LOG.warn("Trying again: {}", e.toString());
+          case UNAVAILABLE, OUTCOME_UNKNOWN, PIN_LOST, NO_SUCH_BUCKET, NO_SUCH_UPLOAD -> LOG.warn("Trying again: {}", e.toString());
           default -> throw e;
         }
       } catch (IOException e) {
@@ -108,10 +104,9 @@ public final class Collector {
     }
   }
 
-  /** Returns only when a sweep that had to wait can run. */
   private void follow(Cursor start) throws IOException {
     ChangeStream stream = metadata.changesAfter(start).knowing(ChangeKinds.OF_FOURTH_LEVEL);
-    while (sweepWaitsFor == null || metadata.migrations().keepsDroppedBlobs(sweepWaitsFor)) {
+    while (true) {
       List<Path> dead = new ArrayList<>();
       for (ChangeEntry entry : stream.next(WAIT)) {
         for (Change change : entry.getChangesList()) {
@@ -143,8 +138,6 @@ public final class Collector {
     String now = "";
     if (!left.isEmpty()) {
       now = "a blob cannot be deleted: " + left.values().iterator().next();
-    } else if (sweepWaitsFor != null) {
-      now = "a sweep waits until the migration of %s is finished".formatted(sweepWaitsFor);
     } else {
       try {
         blobs.saveCursor(reached.token());
@@ -171,7 +164,7 @@ public final class Collector {
 
   /**
    * Stands in for changes that cannot be read. The files are listed first: each had its part by
-   * then, so one that nothing holds in the later snapshot is dead. The stream takes over from
+   * then, so one that nothing holds later is dead. The stream takes over from
    * before the listing, since a blob can be made and die between that and the snapshot.
    */
   private Cursor sweep() throws IOException {
@@ -181,49 +174,51 @@ public final class Collector {
     for (String bucket : blobs.buckets()) {
       dead.addAll(blobs.ownBlobs(bucket));
     }
-    sweepWaitsFor = dead.isEmpty() ? null : spareHeld(dead);
-    free(sweepWaitsFor == null ? dead : Set.of(), start);
-    mustSweep = sweepWaitsFor != null;
+    if (!dead.isEmpty()) {
+      spareVisible(dead).ifPresent(counting -> spareHidden(dead, counting));
+    }
+    free(dead, start);
+    mustSweep = false;
     return start;
   }
 
-  /**
-   * Takes out the files that any bucket holds. A snapshot does not show those that a migration
-   * keeps for a row to come, so it returns the name of such a bucket instead.
-   */
-  private @Nullable String spareHeld(Set<Path> files) {
-    // Asked on both sides of the snapshot, since a migration can begin or end at any time.
-    String before = findMigration();
-    if (before != null) {
-      return before;
-    }
+  /** Takes out the files that a snapshot shows, and returns any bucket that counts blobs. */
+  private Optional<String> spareVisible(Set<Path> files) {
     try (Snapshot snapshot = metadata.snapshot()) {
       if (snapshot.isLimited()) {
         throw new IllegalStateException("a sweep needs a credential for all buckets");
       }
-      String after = findMigration();
-      if (after != null) {
-        return after;
-      }
+      List<String> counting = new ArrayList<>();
       for (BucketDetails bucket : snapshot.describeBuckets("")) {
+        String name = bucket.info().name();
         forEachBlob(
             snapshot,
             bucket,
-            part ->
-                blobs
-                    .fileOf(bucket.info().name(), part.getLocation().toStringUtf8())
-                    .ifPresent(files::remove));
+            part -> blobs.fileOf(name, part.getLocation().toStringUtf8()).ifPresent(files::remove));
+        if (bucket.countsBlobs()) {
+          counting.add(name);
+        }
       }
-      return null;
+      // Where the store has a folder, it will abort an upload that a killed sweep has left.
+      return counting.stream().max(Comparator.comparing(blobs::hasFolder));
     }
   }
 
-  private @Nullable String findMigration() {
-    return metadata.listBuckets("").stream()
-        .map(BucketInfo::name)
-        .filter(metadata.migrations()::keepsDroppedBlobs)
-        .findFirst()
-        .orElse(null);
+  /**
+   * A snapshot does not show every holder, such as a migration that keeps a blob for a row to come.
+   * So the leader is offered each location. It refuses only one that nothing holds, and the stream
+   * will tell of the others.
+   */
+  private void spareHidden(Set<Path> files, String bucket) {
+    if (files.isEmpty()) {
+      return;
+    }
+    Staging probe = new Staging(metadata.uploads(), bucket, ObjectRecord.getDefaultInstance());
+    try {
+      files.removeIf(file -> probe.tryToHold(blobs.locationOf(file)));
+    } finally {
+      probe.end();
+    }
   }
 
   private static void forEachBlob(Snapshot snapshot, BucketDetails details, Consumer<Part> action) {

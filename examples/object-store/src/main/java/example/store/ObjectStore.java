@@ -46,7 +46,10 @@ import quarry.meta.protocol.wire.Write;
  * the outcome of a write.
  */
 public final class ObjectStore implements DataLayer {
-  /** Far below the age at which a {@link Collector} should abort a staging upload. */
+  /**
+   * Far below the age at which a {@link Collector} should abort a staging upload, and below the 15
+   * minutes for which the leader remembers a freed location.
+   */
   public static final Duration RENEWAL_PERIOD = Duration.ofMinutes(10);
 
   /** Where a write stands. A test can stop the process at each. */
@@ -84,13 +87,16 @@ public final class ObjectStore implements DataLayer {
         stagedBytes.count(requireCounts(write.getBucket()), statedSize, data)) {
       String location = blobs.newLocation(write.getBucket());
       Staging staging =
-          new Staging(metadata.uploads(), write.getBucket(), write.getPut().getRecord(), location);
+          new Staging(metadata.uploads(), write.getBucket(), write.getPut().getRecord());
       onStep.accept(Step.BEGUN);
       Reply reply;
       boolean wasOpen;
       try {
         stage(staging, write.getBucket(), location, counted);
-        reply = forward(withLocation(commit.request(), location));
+        Request request = withLocation(commit.request(), location);
+        // The request lasts for seconds, so the leader will still remember any free since then.
+        staging.requireOpenWithin(renewalPeriod);
+        reply = forward(request);
         onStep.accept(Step.COMMITTED);
       } finally {
         wasOpen = staging.end();
@@ -98,8 +104,7 @@ public final class ObjectStore implements DataLayer {
       if (reply.getCause() == Cause.UNHELD_LOCATION) {
         return Replies.unavailable("the write took too long");
       }
-      // The leader refuses a freed location, but not in a bucket that was made again without
-      // counts.
+      // A leader of an earlier release may have taken a freed location.
       return wasOpen || reply.getError() != ErrorCode.OK
           ? reply
           : Replies.error(ErrorCode.INTERNAL, "the write was abandoned as it was committed");
@@ -111,7 +116,7 @@ public final class ObjectStore implements DataLayer {
   /** The holder comes first, since a blob without one could be swept just before its commit. */
   private void stage(Staging staging, String bucket, String location, InputStream data)
       throws IOException {
-    staging.holdNewLocation(client.birthToken());
+    staging.holdNewLocation(location, client.birthToken());
     onStep.accept(Step.RECORDED);
     boolean isHeld = false;
     try {

@@ -25,23 +25,18 @@ final class Staging {
 
   private final Uploads uploads;
   private final PutOp record;
-  private final Part holder;
+  private Part holder = Part.getDefaultInstance();
   private Upload upload;
   private long begunNanos = System.nanoTime();
+  private long seenOpenNanos = begunNanos;
 
   /**
    * The upload takes the object's class and metadata, so a fault in those shows before the body.
    */
-  Staging(Uploads uploads, String bucket, ObjectRecord object, String location) {
+  Staging(Uploads uploads, String bucket, ObjectRecord object) {
     this.uploads = uploads;
     ByteString key = ByteString.copyFromUtf8(".part-" + UUID.randomUUID());
     record = PutOp.of(object.toBuilder().setKey(key).setAttributes(MARK).build());
-    holder =
-        Part.newBuilder()
-            .setNumber(1)
-            .setEtag("staged")
-            .setLocation(ByteString.copyFromUtf8(location))
-            .build();
     upload = uploads.begin(bucket, record);
   }
 
@@ -49,13 +44,44 @@ final class Staging {
     return upload.getAttributes().equals(MARK);
   }
 
-  void holdNewLocation(BirthToken birth) {
+  void holdNewLocation(String location, BirthToken birth) {
+    holder = partAt(location);
     uploads.putNewPart(upload, holder, birth);
+  }
+
+  /** Holds this location in place of the last, unless the leader says that its blob is dead. */
+  boolean tryToHold(String location) {
+    try {
+      uploads.putPart(upload, partAt(location));
+      return true;
+    } catch (QuarryException e) {
+      if (!e.isUnheldLocation()) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private static Part partAt(String location) {
+    return Part.newBuilder()
+        .setNumber(1)
+        .setEtag("staged")
+        .setLocation(ByteString.copyFromUtf8(location))
+        .build();
   }
 
   /** Throws if the upload has been aborted. */
   void requireOpen() {
+    long askedNanos = System.nanoTime();
     uploads.parts(upload);
+    seenOpenNanos = askedNanos;
+  }
+
+  /** The same, but it asks again only if the last answer is this old. */
+  void requireOpenWithin(Duration age) {
+    if (System.nanoTime() - seenOpenNanos >= age.toNanos()) {
+      requireOpen();
+    }
   }
 
   /**

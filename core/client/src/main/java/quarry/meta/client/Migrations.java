@@ -60,11 +60,6 @@ public final class Migrations {
     return scope.await(() -> tombstones(bucket, List.of())).getTracking();
   }
 
-  /** Whether blobs that were dropped from a bucket are kept until {@link #finish}. */
-  public boolean keepsDroppedBlobs(String bucket) {
-    return scope.await(() -> tombstones(bucket, List.of())).getBlobsWait();
-  }
-
   /** Reads what is known of a bucket's deletes, with the tombstones of up to 1,000 keys. */
   public CompletableFuture<Tombstones> tombstones(String bucket, List<String> keys) {
     ReadTombstones.Builder read = ReadTombstones.newBuilder().setBucket(bucket);

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
+import com.google.protobuf.ByteString;
 import example.store.AccessKeys;
 import example.store.BlobFolder;
+import example.store.ObjectStore;
 import example.store.ObjectStore.Step;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -20,7 +22,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -33,9 +34,15 @@ import quarry.meta.client.DeleteOp;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.gateway.DataLayer;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
+import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ObjectRecord;
+import quarry.meta.protocol.wire.Reply;
+import quarry.meta.protocol.wire.Request;
+import quarry.meta.protocol.wire.Write;
+import quarry.meta.protocol.wire.WriteSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -386,27 +393,21 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
   }
 
   @Test
-  void aSweepWaitsForAMigrationThatKeepsBlobs() throws IOException {
+  void aSweepSparesABlobWhoseOnlyHolderNoSnapshotShows() throws IOException {
     put("dead", "data");
     delete("dead");
     put("k", "data");
-    byte[] location = client.stat(bucket, "k").object().orElseThrow().location().toByteArray();
-    String other = bucket + "-next";
-    s3.createBucket(r -> r.bucket(other));
+    put("dropped", "data");
+    ByteString location = client.stat(bucket, "k").object().orElseThrow().location();
     client.migrations().begin(bucket);
-    delete("k");
     try {
+      delete("k");
+      delete("dropped");
       store.startCollector(HOUR);
-      // Other blobs are freed meanwhile, which shows that the collector is past its sweep.
-      AtomicInteger puts = new AtomicInteger();
-      await()
-          .atMost(MixedCluster.PATIENCE)
-          .pollInterval(Duration.ofSeconds(1))
-          .until(
-              () -> {
-                s3.putObject(r -> r.bucket(other).key("k"), RequestBody.fromBytes(DATA));
-                return ExampleStore.blobs(store.folder, other).size() < puts.incrementAndGet();
-              });
+      store.awaitCollector();
+      assertThat(ExampleStore.blobs(store.folder, bucket))
+          .hasSize(2)
+          .contains(location.toStringUtf8());
       client.forImport().put(bucket, PutOp.of("row", DATA.length, "e").location(location));
     } finally {
       client.migrations().finish(bucket);
@@ -414,6 +415,27 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
 
     awaitOnlyLiveBlobs();
     assertThat(get("row")).isEqualTo("data");
+  }
+
+  @Test
+  void aPutThatStallsUntilTheLeaderHasForgottenItsFreedBlobIsNotSent() throws IOException {
+    BlobFolder blobs = BlobFolder.open(store.folder, BlobFolder.ownerName(client), null, false);
+    Write.Builder put = Write.newBuilder().setBucket(bucket);
+    put.getPutBuilder().getRecordBuilder().setKey(ByteString.copyFromUtf8("k")).setEtag("e");
+    DataLayer.Commit afterAStall =
+        () -> {
+          s3.deleteBucket(r -> r.bucket(bucket));
+          client.createBucket(bucket);
+          // The leader takes a freed location from an import, as it does from anybody much later.
+          return Request.newBuilder().setWrite(put).setWriteSource(WriteSource.FROM_IMPORT);
+        };
+
+    Reply reply =
+        new ObjectStore(client, blobs, Duration.ZERO, _ -> {})
+            .write(put.build(), InputStream.nullInputStream(), afterAStall);
+
+    assertThat(client.stat(bucket, "k").object()).isEmpty();
+    assertThat(reply.getError()).isEqualTo(ErrorCode.UNAVAILABLE);
   }
 
   @Test
