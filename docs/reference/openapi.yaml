@@ -1095,6 +1095,7 @@ components:
       properties:
         returnPrevious: {type: boolean}
         objectModel: {type: boolean, description: The caller knows that records may have parts and share blobs}
+        knownKinds: {type: array, items: {type: string}, description: In a versioned bucket returnPrevious needs old-version}
     Put:
       type: object
       required: [key, size, etag]

@@ -48,6 +48,11 @@ final class Failures {
         code = ExitCode.BAD_INPUT;
         message += " (here, --object-model)";
       }
+      case QuarryException refused when refused.isUnknownChangeKind() -> {
+        name = "UnknownChangeKind";
+        code = ExitCode.BAD_INPUT;
+        message += " (for old versions, give watch --knows-versions)";
+      }
       case QuarryException refused when refused.isUnheldLocation() -> {
         name = "UnheldLocation";
         code = ExitCode.BAD_INPUT;

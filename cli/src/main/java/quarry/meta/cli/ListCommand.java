@@ -72,6 +72,7 @@ final class ListCommand extends ClientCommand {
   @Mixin private ReadOptions freshness;
 
   @Mixin private ObjectModelOption objectModel;
+  @Mixin private VersionsOption knowsVersions;
 
   private long lastSecond = Long.MIN_VALUE;
   private String lastSecondText = "";
@@ -86,7 +87,7 @@ final class ListCommand extends ClientCommand {
       throw new IllegalArgumentException(
           "--versions needs a bucket, and takes no --glob or --modified-since");
     }
-    Session session = objectModel.apply(freshness.apply(client));
+    Session session = knowsVersions.apply(freshness.apply(client), objectModel);
     try (Snapshot snapshot = pinned ? session.snapshot() : null) {
       if (target == null) {
         printBuckets(

@@ -21,6 +21,7 @@ final class PreviousOption {
   private boolean wanted;
 
   @Mixin private ObjectModelOption objectModel;
+  @Mixin private VersionsOption versions;
 
   void refuseFor(String otherOption) {
     if (wanted) {
@@ -31,7 +32,9 @@ final class PreviousOption {
 
   /** Returns the session for the command's writes. */
   Session declare(Session session) {
-    return objectModel.apply(session);
+    return wanted || versions.isKnown()
+        ? versions.apply(session, objectModel)
+        : objectModel.apply(session);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import quarry.meta.client.ChangeStream;
@@ -71,10 +72,10 @@ final class WatchCommand extends ClientCommand {
 
   @Option(
       names = "--object-model",
-      description =
-          "Also print changes to buckets' settings, and to buckets that keep versions or share"
-              + " blobs.")
+      description = "Also print changes to buckets' settings, and to buckets that share blobs.")
   private boolean objectModel;
+
+  @Mixin private VersionsOption versions;
 
   @Option(
       names = "--limit",
@@ -89,6 +90,7 @@ final class WatchCommand extends ClientCommand {
 
   @Override
   int run(QuarryClient client) throws IOException {
+    objectModel |= versions.isKnown();
     ObjectPath filter = ObjectPath.prefix(target);
     scope = WatchPosition.scopeOf(credentialBuckets(), objectModel);
     position = start(client);
@@ -108,7 +110,7 @@ final class WatchCommand extends ClientCommand {
       follow(client, filter, false, () -> position.changesSeen() > 0);
     } catch (QuarryException e) {
       // Only a filtered watch can have shown such an entry, and its cursor stands just before it.
-      if (!e.needsObjectModel() || filter.bucket().isEmpty()) {
+      if (!(e.needsObjectModel() || e.isUnknownChangeKind()) || filter.bucket().isEmpty()) {
         throw e;
       }
     }
@@ -129,7 +131,8 @@ final class WatchCommand extends ClientCommand {
         nodesFilter
             ? client.changesAfter(position.cursor(), filter.bucket(), filter.key())
             : client.changesAfter(position.cursor());
-    stream = objectModel ? stream.withObjectModel().knowing(ChangeKinds.OF_FOURTH_LEVEL) : stream;
+    stream = objectModel ? stream.withObjectModel() : stream;
+    stream = versions.isKnown() ? stream.knowing(ChangeKinds.OF_FOURTH_LEVEL) : stream;
     while (remaining > 0 && output.isOpen() && goesOn.getAsBoolean()) {
       for (ChangeEntry entry : next(stream)) {
         if (remaining > 0) {

@@ -9,7 +9,6 @@ import org.jspecify.annotations.Nullable;
  * @param maxStalenessMs negative for linearizable reads
  * @param node if not null, the only node that reads go to
  * @param requireComplete whether reads of objects need their bucket to be marked complete
- * @param objectModel see {@link Session#withObjectModel}
  * @param isImport see {@link QuarryClient#forImport}
  */
 record CallOptions(
@@ -18,21 +17,27 @@ record CallOptions(
     @Nullable String node,
     boolean retry,
     boolean requireComplete,
-    boolean objectModel,
+    Known known,
     boolean isImport) {
+  /** What the caller says that it knows of: shared blobs, and old versions. */
+  enum Known {
+    NEITHER,
+    BLOBS,
+    BOTH
+  }
+
   CallOptions(Duration timeout) {
-    this(positiveNanos(timeout), -1, null, true, false, false, false);
+    this(positiveNanos(timeout), -1, null, true, false, Known.NEITHER, false);
+  }
+
+  /** See {@link Session#withObjectModel}. */
+  boolean objectModel() {
+    return known != Known.NEITHER;
   }
 
   CallOptions withTimeout(Duration timeout) {
     return new CallOptions(
-        positiveNanos(timeout),
-        maxStalenessMs,
-        node,
-        retry,
-        requireComplete,
-        objectModel,
-        isImport);
+        positiveNanos(timeout), maxStalenessMs, node, retry, requireComplete, known, isImport);
   }
 
   /** For a call that asks the node to wait. The sum may be more than a caller can set. */
@@ -43,38 +48,35 @@ record CallOptions(
         node,
         retry,
         requireComplete,
-        objectModel,
+        known,
         isImport);
   }
 
   CallOptions withMaxStalenessMs(int millis) {
-    return new CallOptions(
-        timeoutNanos, millis, node, retry, requireComplete, objectModel, isImport);
+    return new CallOptions(timeoutNanos, millis, node, retry, requireComplete, known, isImport);
   }
 
   CallOptions at(String address) {
     return new CallOptions(
-        timeoutNanos, maxStalenessMs, address, retry, requireComplete, objectModel, isImport);
+        timeoutNanos, maxStalenessMs, address, retry, requireComplete, known, isImport);
   }
 
   CallOptions withoutRetries() {
     return new CallOptions(
-        timeoutNanos, maxStalenessMs, node, false, requireComplete, objectModel, isImport);
+        timeoutNanos, maxStalenessMs, node, false, requireComplete, known, isImport);
   }
 
   CallOptions requiringCompleteBuckets(boolean required) {
-    return new CallOptions(
-        timeoutNanos, maxStalenessMs, node, retry, required, objectModel, isImport);
+    return new CallOptions(timeoutNanos, maxStalenessMs, node, retry, required, known, isImport);
   }
 
-  CallOptions withObjectModel() {
+  CallOptions knowing(Known what) {
     return new CallOptions(
-        timeoutNanos, maxStalenessMs, node, retry, requireComplete, true, isImport);
+        timeoutNanos, maxStalenessMs, node, retry, requireComplete, what, isImport);
   }
 
   CallOptions forImport() {
-    return new CallOptions(
-        timeoutNanos, maxStalenessMs, node, retry, requireComplete, objectModel, true);
+    return new CallOptions(timeoutNanos, maxStalenessMs, node, retry, requireComplete, known, true);
   }
 
   static long positiveNanos(Duration timeout) {

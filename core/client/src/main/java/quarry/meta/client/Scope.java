@@ -104,7 +104,11 @@ record Scope(
   }
 
   Scope withObjectModel() {
-    return with(options.withObjectModel());
+    return with(options.knowing(CallOptions.Known.BOTH));
+  }
+
+  Scope withObjectModelButNoVersions() {
+    return with(options.knowing(CallOptions.Known.BLOBS));
   }
 
   Scope forImport() {
@@ -140,6 +144,7 @@ record Scope(
 
   Request.Builder request() {
     Request.Builder request = Request.newBuilder().setHistoryId(historyId());
+    request.setCallerPredatesVersions(options.known() == CallOptions.Known.BLOBS);
     return origin.clusterId().isEmpty() ? request : request.setClusterId(origin.clusterId());
   }
 

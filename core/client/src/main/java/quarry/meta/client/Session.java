@@ -95,6 +95,15 @@ public sealed class Session permits QuarryClient {
     return new Session(scope.withObjectModel());
   }
 
+  /**
+   * The same, for a program that passes records on to one which may know no old versions. In a
+   * bucket that keeps them, it is refused scans, whole records of a snapshot's listing of objects,
+   * and displaced records.
+   */
+  public Session withObjectModelButNoVersions() {
+    return new Session(scope.withObjectModelButNoVersions());
+  }
+
   /** The highest log index that this session has seen. */
   public long index() {
     return scope.index().get();

@@ -79,6 +79,6 @@ public final class Replies {
             + bucket
             + " keeps old versions, which this program would miss; upgrade one of release 0.5.0 to "
             + Release.CURRENT
-            + ", or over JSON name old-version in knownKinds");
+            + ", over JSON name old-version in knownKinds, or give the command --knows-versions");
   }
 }

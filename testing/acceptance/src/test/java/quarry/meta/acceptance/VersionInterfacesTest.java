@@ -22,7 +22,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.ChangeStream;
 import quarry.meta.client.CopyOp;
@@ -205,15 +204,35 @@ class VersionInterfacesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/old-json-collector-frees-a-kept-version.md",
-      withExceptions = AssertionError.class)
   void overJsonOnlyAWriterThatKnowsVersionsIsToldWhatItDisplaced() throws Exception {
     client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
     client.put(bucket, PutOp.of("k", 1, "e"));
+    String delete = "'key':'k','returnPrevious':true,'objectModel':true";
 
-    assertThat(json.outcome("delete", "'key':'k','returnPrevious':true,'objectModel':true"))
-        .startsWith("400");
+    assertThat(json.outcome("delete", delete)).startsWith("400");
+    JsonNode done = json.ok("delete", delete + ",'knownKinds':['put','delete','old-version']");
+
+    assertThat(done.path("previous").path("etag").asText()).isEqualTo("e");
+  }
+
+  @Test
+  void onlyAScriptThatKnowsVersionsGetsRecordsByWhichItMightFreeBlobs() {
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    client.put(bucket, PutOp.of("k", 1, "first"));
+    String start = client.cursor().token();
+    client.put(bucket, PutOp.of("k", 1, "second"));
+
+    for (String command :
+        List.of(
+            "watch %s --limit 1 --after %s".formatted(bucket, start),
+            "ls %s --pinned --full-records --json".formatted(bucket),
+            "rm %s/k --return-previous".formatted(bucket))) {
+      Cli.Run refused = cli.run((Object[]) (command + " --object-model").split(" "));
+      assertThat(refused.code()).as(command).isEqualTo(2);
+      assertThat(refused.err()).contains("--knows-versions");
+      assertThat(cli.ok((Object[]) (command + " --knows-versions").split(" ")).out()).contains("k");
+    }
+    cli.ok("rm", bucket + "/k", "--object-model");
   }
 
   @Test

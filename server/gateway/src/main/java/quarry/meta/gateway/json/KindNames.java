@@ -3,6 +3,8 @@ package quarry.meta.gateway.json;
 import java.util.Arrays;
 import java.util.List;
 import quarry.meta.protocol.wire.Change;
+import quarry.meta.protocol.wire.ListObjects;
+import quarry.meta.protocol.wire.Request;
 
 /** The kinds of change, as JSON and {@code watch} name them. */
 public final class KindNames {
@@ -36,5 +38,27 @@ public final class KindNames {
       case OLD_VERSION -> "old-version";
       case UNRECOGNIZED -> throw new IllegalArgumentException("a change of an unknown kind");
     };
+  }
+
+  /**
+   * A displaced record, or full records under a pin, can serve to free blobs. So they come from a
+   * versioned bucket only if the caller says that it knows old versions.
+   */
+  static void markCallerWithoutVersions(Fields in, Request.Builder request) {
+    boolean takesKinds =
+        switch (request.getWrite().getKindCase()) {
+          case PUT, DELETE, RENAME, COPY, BATCH -> true;
+          default -> request.hasScan() || request.hasListObjects();
+        };
+    if (takesKinds) {
+      boolean knowsVersions =
+          in.has("knownKinds") && parse(in.texts("knownKinds")).contains(Change.Kind.OLD_VERSION);
+      ListObjects list = request.getListObjects();
+      boolean mayFree =
+          request.getWrite().getReturnPrevious()
+              || request.getScan().getFullRecords()
+              || (list.getFullRecords() && list.getPinId() != 0);
+      request.setCallerPredatesVersions(mayFree && !knowsVersions);
+    }
   }
 }

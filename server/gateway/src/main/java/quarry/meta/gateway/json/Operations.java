@@ -88,7 +88,7 @@ final class Operations {
       }
       operation.accept(in, request);
       WriteRequests.markPutsWithoutAttributes(in, request);
-      ReadRequests.markSweepWithoutVersions(in, request);
+      KindNames.markCallerWithoutVersions(in, request);
       if (Writes.looksLikeImport(request.getWrite())) {
         request.setWriteSource(WriteSource.FROM_CLIENT);
       }

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import quarry.meta.gateway.http.Refusal;
 import quarry.meta.protocol.CursorTokens;
 import quarry.meta.protocol.Limits;
-import quarry.meta.protocol.wire.Change;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.ListVersions;
@@ -124,22 +123,6 @@ final class ReadRequests {
         // The refusal is for old backup programs, and none of those speaks JSON.
         .setKnowsOtherRows(true)
         .build();
-  }
-
-  /**
-   * Full records under a pin can serve to free every blob that they do not name. So they come from
-   * a versioned bucket only if the caller says that it knows old versions.
-   */
-  static void markSweepWithoutVersions(Fields in, Request.Builder request) {
-    if (request.hasScan() || request.hasListObjects()) {
-      ListObjects list = request.getListObjects();
-      boolean knowsVersions =
-          in.has("knownKinds")
-              && KindNames.parse(in.texts("knownKinds")).contains(Change.Kind.OLD_VERSION);
-      boolean maySweep =
-          request.getScan().getFullRecords() || (list.getFullRecords() && list.getPinId() != 0);
-      request.setCallerPredatesVersions(maySweep && !knowsVersions);
-    }
   }
 
   /** A cursor also names the request's cluster and history. */
