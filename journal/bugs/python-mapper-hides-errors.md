@@ -1,7 +1,7 @@
 # Python's mapper took an error for a missing key
 
 - **Kind:** wrong answer
-- **State:** narrowed
+- **State:** fixed
 - **Found by:** the project's own notes
 - **Cases:** none
 
@@ -15,16 +15,17 @@ fsspec's `FSMap` catches every error in these methods.
 
 ## Fix
 
-The file system's `get_mapper` returns a subclass, which takes only "not found" for an absence. It stays that class when it is pickled.
+A mapper of our file system is of a subclass, which takes only "not found" for an absence.
+
+The first fix returned it from the file system's `get_mapper`. But `fsspec.get_mapper(url)` builds an `FSMap` itself, and fsspec has no hook there. So the package now gives `FSMap` a `__new__`, which picks the subclass for our file system alone. That covers pickles too.
+Replacing the three methods in `FSMap` would have changed every other file system in the process. Replacing the function would have missed programs that imported it first.
+
+A URL that chains another file system in front, such as `simplecache::s3://`, is that file system's mapper, and keeps fsspec's ways.
 
 ## Tests
 
-`test_a_mapper_raises_the_error_of_a_removal`, and "mapper that omits" in `test_a_failed_request_changes_no_answer`, in `python/tests/test_failures.py`.
+In `python/tests/test_failures.py`: `test_a_mapper_raises_the_error_of_a_removal`, `test_the_mapper_of_a_url_raises_it_too`, `test_the_mappers_of_other_file_systems_are_left_alone`, and "mapper that omits" in `test_a_failed_request_changes_no_answer`.
 
 ## Cost
 
-None.
-
-## What remains
-
-The function `fsspec.get_mapper(url)` builds an `FSMap` itself, without asking the file system. Only a patch of fsspec's own class could reach it, and that would change every other file system in the process. `test_the_mapper_of_a_url_raises_it_too` is expected to fail.
+Importing the package changes one attribute of a class of fsspec.

@@ -159,7 +159,6 @@ def test_a_mapper_raises_the_error_of_a_removal(fs, bucket, monkeypatch, change)
     assert list(mapper) == []
 
 
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="journal/bugs/python-mapper-hides-errors.md")
 def test_the_mapper_of_a_url_raises_it_too(cluster, bucket, monkeypatch):
     async def refuse(*args, **kwargs):
         raise PermissionError("injected")
@@ -168,6 +167,11 @@ def test_the_mapper_of_a_url_raises_it_too(cluster, bucket, monkeypatch):
     monkeypatch.setattr(S3FileSystem, "_bulk_delete", refuse)
     with pytest.raises(PermissionError):
         del mapper["a"]
+
+
+def test_the_mappers_of_other_file_systems_are_left_alone(stock):
+    for mapper in fsspec.get_mapper("memory://d"), stock.get_mapper("bucket/d"):
+        assert type(pickle.loads(pickle.dumps(mapper))) is type(mapper) is fsspec.FSMap
 
 
 def test_a_key_that_a_batch_did_not_delete_is_an_error(fs, bucket, monkeypatch):

@@ -152,6 +152,14 @@ def test_a_removal_spares_what_came_after_a_listing(cluster, bucket, other, cach
 def tree(request, monkeypatch):
     if request.param == "large":
         monkeypatch.setattr(_filesystem, "_KEYS_OF_A_SMALL_TREE", 1)
+    return request.param
+
+
+def read_if_large(fs, bucket, tree, *keys):
+    """There, a wider removal takes no file on the word of its time alone."""
+    if tree == "large":
+        for key in keys:
+            fs.cat_file(f"{bucket}/{key}")
 
 
 def next_millisecond():
@@ -171,6 +179,7 @@ def test_a_removal_that_is_wider_than_the_glob_spares_what_came_later(
         fs, bucket, other, tree, glob, removal, recursive, left):
     other.write("in/1/_SUCCESS", "in/1/old", "in/a.csv", "in/old")
     fs.glob(f"{bucket}/{glob}")
+    read_if_large(fs, bucket, tree, "in/1/_SUCCESS", "in/1/old", "in/a.csv", "in/old")
     next_millisecond()
     other.write("in/1/new", "in/2/new", "in/new")
     fs.glob(f"{bucket}/{glob}")
@@ -182,6 +191,7 @@ def test_a_wider_removal_takes_a_newcomer_once_it_is_read_or_forgotten(fs, bucke
     for deal_with in (fs.cat_file, fs.invalidate_cache, fs.cat_file):
         other.write("in/a.csv", "in/old")
         fs.glob(f"{bucket}/in/*.csv")
+        read_if_large(fs, bucket, tree, "in/old")
         next_millisecond()
         other.write("in/new")
         deal_with(f"{bucket}/in/new")
@@ -189,15 +199,24 @@ def test_a_wider_removal_takes_a_newcomer_once_it_is_read_or_forgotten(fs, bucke
         assert other.keys() == []
 
 
-@pytest.mark.parametrize("tree", ["small", pytest.param("large", marks=pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/python-wider-removal-takes-new-files.md"))],
-    indirect=True)
 def test_a_wider_removal_spares_a_newcomer_with_an_earlier_time(cluster, fs, bucket, other, tree):
-    other.write("in/a.csv", "in/old")
+    other.write("in/a.csv", "in/b.csv")
     fs.glob(f"{bucket}/in/*.csv")
     cluster.put(bucket, [{"key": "in/new", "size": 0, "etag": "e", "modifiedMs": 1000}])
-    fs.rm(f"{bucket}/in/*")
+    if tree == "large":
+        with pytest.raises(OSError, match="nothing was removed, since .*/in/new may have arrived"):
+            fs.rm(f"{bucket}/in/*")
+        assert other.keys() == ["in/a.csv", "in/b.csv", "in/new"]
+    fs.rm(f"{bucket}/in/*" + ".csv" * (tree == "large"))
     assert other.keys() == ["in/new"]
+
+
+def test_a_wider_removal_takes_what_another_glob_has_shown(fs, bucket, other, tree):
+    other.write("in/a.csv", "in/b.json", "in/sub/kept")
+    fs.glob(f"{bucket}/in/*.csv")
+    fs.glob(f"{bucket}/in/*.json")
+    fs.rm(f"{bucket}/in/*")
+    assert other.keys() == ["in/sub/kept"]
 
 
 @pytest.mark.parametrize("tree", ["large"], indirect=True)

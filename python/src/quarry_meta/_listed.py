@@ -138,7 +138,8 @@ class Listed:
     def removable(self, root: str, paths: list[str], modified_ms: Mapping[str, int]) -> list[str]:
         """Of a pattern's matches below `root`, all but the files that came after a listing and are unused.
 
-        One that only a later listing has shown may or may not have been dealt with, so it is refused.
+        One that only a later listing has shown may or may not have been dealt with, so it is refused. So is
+        an unseen one of which only its time says that it is old, since a writer may give any time.
         `modified_ms` has the times of the files that are `undated`.
         """
         trees = {top: [tree.completed_by(modified_ms) for tree in self._trees.get(top, ())]
@@ -146,13 +147,18 @@ class Listed:
         chosen = []
         for path in paths:
             late = self._late_parts(path, root, trees)
-            if not late or path in self._used.get(_parent(path), ()):
+            if path in self._used.get(_parent(path), ()):
+                chosen.append(path)
+            elif not late:
+                if path in modified_ms and self._may_be_late(path, root):
+                    raise _refusal(f"{path} may have arrived after the job's narrower glob")
                 chosen.append(path)
             elif all(map(self._shown_type, late)) and self._shown_type(path) != "directory":
-                raise OSError(f"nothing was removed, since {path} arrived after its folder was first listed,"
-                              " and has not been read or copied. Name the files to remove, or call"
-                              " invalidate_cache() to remove all that match")
+                raise _refusal(f"{path} arrived after its folder was first listed")
         return chosen
+
+    def _may_be_late(self, path: str, root: str) -> bool:
+        return not self._shown_type(path) and bool(self._late_parts(path, root, self._trees))
 
     def _late_parts(self, path: str, root: str, trees: Mapping[str, Sequence[_Tree]]) -> list[str]:
         """Those of the path and its folders below `root` that a listing would have shown, if there."""
@@ -169,6 +175,11 @@ class Listed:
         for root in _ancestors(path):
             if listings := self._listings.get(root):
                 yield from list(listings.values())  # A file that is closed forgets from its own thread.
+
+
+def _refusal(cause: str) -> OSError:
+    return OSError(f"nothing was removed, since {cause}, and has not been read or copied. Name the files to"
+                   " remove, or call invalidate_cache() to remove all that match")
 
 
 def _depth(pattern: str) -> float:

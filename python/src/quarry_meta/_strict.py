@@ -43,8 +43,14 @@ class _StrictMap(FSMap):  # type: ignore[misc]
         except self.missing_exceptions as error:
             raise KeyError(key) from error
 
-    def __reduce__(self) -> tuple[Any, ...]:
-        return type(self), super().__reduce__()[1]
+
+def _new_map(cls: type[FSMap], root: Any = None, fs: Any = None, *_: Any, **__: Any) -> FSMap:
+    return object.__new__(_StrictMap if cls is FSMap and isinstance(fs, StrictFileSystem) else cls)
+
+
+# fsspec.get_mapper and unpickling build an FSMap without asking its file system. Those of every other
+# file system stay as they are.
+FSMap.__new__ = staticmethod(_new_map)
 
 
 class StrictFileSystem(S3FileSystem):  # type: ignore[misc]
@@ -67,9 +73,6 @@ class StrictFileSystem(S3FileSystem):  # type: ignore[misc]
         return reply
 
     call_s3 = sync_wrapper(_call_s3)
-
-    def get_mapper(self, root: str = "", *args: Any, **kwargs: Any) -> FSMap:
-        return _StrictMap(root, self, *args, **kwargs)
 
     async def _ls(self, path: str, detail: bool = False, refresh: bool = False,
                   versions: bool = False) -> Any:
