@@ -26,7 +26,7 @@ Each commit also stores the disputes that the reader has yet to reach, so they o
 | The thread keeps its own record, which each commit merges by time | Times repeat after a reset, and the merge would put back what `confirm-clocks` has lifted |
 | Agree only as rarely as a dispute is possible | A slow mirror would then confirm nothing |
 
-A mirror that dies before its database takes any further commit loses its findings. For that time it counts as having been down.
+Until then [a file keeps them](killed-mirror-forgets-a-drift.md).
 
 ## Tests
 

@@ -27,7 +27,7 @@ A mirror that takes over does the same for the index that it loads, which may be
 
 ## What remains
 
-The periods are exact for as long as the only mirror that saw the drift cannot reach the database, and for good if it dies first. The mirrors have no other way to hear of each other.
+The periods are exact for as long as the only mirror that saw the drift cannot reach the database, and for good if it [loses its disk](killed-mirror-forgets-a-drift.md#what-remains) first. The mirrors have no other way to hear of each other.
 The case looks at just that moment, so it still fails as written. In a run that went on looking, all 141 misdated puts lay in exact periods as the standby's link recovered, and none did a second later.
 Closing it needs a record of the running mirrors in the database, and a limit on the wait for one that is silent.
 

@@ -28,6 +28,6 @@ Old rows that cannot be deleted hold nothing else up.
 
 The view is empty until it has been rebuilt, even if the page held only old rows. A long transaction in the same database, such as a dump, delays that.
 
-## What remains
+## Related
 
-Snapshots on a PostgreSQL standby are not waited for. [SQLite's files](corrupt-sqlite-file-is-not-repaired.md) and [PostgreSQL's other tables](corrupt-index-stops-billing.md) have entries of their own.
+[A reader on a PostgreSQL standby](standby-reader-sees-truncated-view.md), [SQLite's files](corrupt-sqlite-file-is-not-repaired.md) and [PostgreSQL's other tables](corrupt-index-stops-billing.md) have entries of their own.

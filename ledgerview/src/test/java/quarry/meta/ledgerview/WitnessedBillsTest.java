@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,6 +29,7 @@ import quarry.meta.follow.WallClock;
 import quarry.meta.follow.WitnessedTime.Dispute;
 import quarry.meta.ledgerview.FakeCluster.Op;
 import quarry.meta.ledgerview.billing.PeriodLength;
+import quarry.meta.ledgerview.host.ClockNotes;
 import quarry.meta.ledgerview.sql.Database;
 import quarry.meta.ledgerview.view.BucketUsage;
 
@@ -43,12 +46,14 @@ class WitnessedBillsTest {
   private static final long ALLOWED_ERROR_MS = 10_000;
 
   @TempDir Path folder;
+  @TempDir Path scratch;
   private Rig rig;
   private FakeCluster cluster;
   private Random random = new Random(1);
   private @Nullable MirrorProcess mirror;
   private @Nullable FakeArchive archive;
   private ClockWatch watch;
+  private ClockNotes notes;
 
   /** While it is, only the mirror's watch runs. */
   private boolean isInDatabase;
@@ -177,6 +182,51 @@ class WitnessedBillsTest {
 
       assertThat(misdated).isNotEmpty();
       assertThat(checkExact()).contains(rightMs, startOf(trueMs) - PERIOD_MS);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"400, 30", "-400, 30", "400, 130", "-400, 130"})
+  void norDoesTheNextIfItDiesWhileItsDatabaseIsDown(long driftMs, int livesSeconds)
+      throws Exception {
+    try (Rig _ = open(Engine.SQLITE)) {
+      long rightMs = startOf(trueMs) - PERIOD_MS;
+      dieInADrift(driftMs, livesSeconds);
+      // Nor does the second reach the database.
+      startMirror();
+      run(3, 0);
+      stopMirror();
+      isInDatabase = false;
+      startMirror();
+      run(65, 0);
+
+      assertThat(misdated).isNotEmpty();
+      assertThat(checkExact()).contains(rightMs, startOf(trueMs) - PERIOD_MS);
+      assertThat(scratch).isEmptyDirectory();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/killed-mirror-forgets-a-drift.md",
+      withExceptions = AssertionError.class)
+  void norIfItsMachineIsLostWithIt() throws Exception {
+    try (Rig _ = open(Engine.SQLITE)) {
+      dieInADrift(400, 130);
+      scratch = Files.createDirectory(folder.resolve("another machine"));
+      isInDatabase = false;
+      startMirror();
+      run(65, 0);
+    }
+  }
+
+  private void dieInADrift(long driftMs, int livesSeconds) throws Exception {
+    isInDatabase = true;
+    for (int second = 0; second < 140; second++) {
+      tick(second < 60 ? driftMs : second < 120 ? -driftMs : 0);
+      if (second == livesSeconds) {
+        stopMirror();
+      }
     }
   }
 
@@ -426,10 +476,11 @@ class WitnessedBillsTest {
     return rig;
   }
 
-  private void startMirror() {
+  private void startMirror() throws IOException {
     if (mirror == null) {
       WallClock clock = new WallClock(() -> Instant.ofEpochMilli(trueMs + mirrorErrorMs));
       watch = new ClockWatch(cluster, clock);
+      notes = new ClockNotes(clock, scratch, cluster.clusterId());
       mirror =
           rig.start(cluster, List.of(new BucketUsage()))
               .withMeter(new PeriodLength(PERIOD_MS), archive, clock);
@@ -466,17 +517,18 @@ class WitnessedBillsTest {
     }
   }
 
-  private void tick(long driftMs) throws InterruptedException {
+  private void tick(long driftMs) throws Exception {
     trueMs += 1000;
     errorMs += driftMs;
     log(trueMs, trueMs + errorMs);
     poll();
   }
 
-  private void poll() throws InterruptedException {
+  private void poll() throws Exception {
     if (mirror != null) {
       watch.look();
       rig.pollEvery(250, isInDatabase ? 0 : 4, mirror);
+      notes.note();
     }
     if (standby != null) {
       standbyWatch.look();

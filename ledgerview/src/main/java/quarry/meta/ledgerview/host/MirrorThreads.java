@@ -1,5 +1,6 @@
 package quarry.meta.ledgerview.host;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -61,7 +62,9 @@ public final class MirrorThreads {
       Source source,
       Database database,
       MirrorMetrics metrics)
-      throws InterruptedException, ExecutionException {
+      throws InterruptedException, ExecutionException, IOException {
+    WallClock clock = new WallClock(InstantSource.system());
+    ClockNotes notes = new ClockNotes(clock, scratch, source.clusterId() + " " + database.name());
     try (PageSpool spool = new PageSpool(scratch, PageSpool.MAX_BYTES);
         ExecutorService threads =
             Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("view-", 1).factory())) {
@@ -87,8 +90,8 @@ public final class MirrorThreads {
       }
       if (views.stream().anyMatch(BucketUsage.class::isInstance)) {
         Semaphore replies = new Semaphore(0);
-        WallClock clock = new WallClock(InstantSource.system());
         threads.execute(new ClockWatch(source, clock)::repeat);
+        threads.execute(() -> untilInterrupted(notes::repeat));
         MeterMirror mirror =
             new MeterMirror(
                 new SourceReader(shared, replies::release, parsed),

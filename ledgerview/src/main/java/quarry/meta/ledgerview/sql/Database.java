@@ -53,6 +53,11 @@ public final class Database implements AutoCloseable {
     this.inventory = apart == null ? main : newConnection(apart);
   }
 
+  /** Says where it is, without any password. */
+  public String name() {
+    return dialect.toString();
+  }
+
   public ViewStore store(Table table) {
     WriterConnection shared = table.kind() == Table.Kind.PER_OBJECT ? inventory : main;
     WriterConnection own = dialect.writesInParallel() ? newConnection(dialect) : shared;

@@ -1,6 +1,7 @@
 package quarry.meta.follow;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -19,6 +20,9 @@ final class ClockFindings {
 
   private final Deque<Finding> waiting = new ArrayDeque<>();
   private final Deque<Finding> taken = new ArrayDeque<>();
+
+  /** What earlier runs found and could not store, as {@link #unstoredDisputes} gave it. */
+  private final List<Dispute> inherited = new ArrayList<>();
 
   /** The log's time at the last agreement that was dropped, or 0. */
   private long droppedAgreementMs;
@@ -66,11 +70,39 @@ final class ClockFindings {
     return later.isDisputed() ? all.with(new Dispute(lastMs + 1, Dispute.OPEN)) : all;
   }
 
+  synchronized void inherit(List<Dispute> disputes) {
+    inherited.addAll(disputes);
+  }
+
+  /** One that is still open is given in two parts, as in {@link #withLaterDisputes}. */
+  synchronized List<Dispute> unstoredDisputes() {
+    List<Dispute> all = new ArrayList<>(inherited);
+    WitnessedTime own = withOwnDisputesThrough(WitnessedTime.NONE, Long.MAX_VALUE);
+    if (own.isDisputed()) {
+      long lastMs = (waiting.isEmpty() ? taken : waiting).getLast().entryMs;
+      all.addAll(own.disputedUntil(lastMs).disputes());
+      all.add(new Dispute(lastMs + 1, Dispute.OPEN));
+    } else {
+      all.addAll(own.disputes());
+    }
+    return all;
+  }
+
+  synchronized WitnessedTime withDisputesThrough(WitnessedTime stored, long index) {
+    WitnessedTime all = withOwnDisputesThrough(stored, index);
+    for (Dispute dispute : inherited) {
+      // Another reader's later agreement has ended it, perhaps long ago.
+      boolean isOver = dispute.toMs() == Dispute.OPEN && stored.agreedMs() >= dispute.fromMs();
+      all = isOver ? all : all.with(dispute);
+    }
+    return all;
+  }
+
   /**
    * A dispute that is stored reaches to another clock's agreements, so one with all of the same
    * findings in it needs no widening.
    */
-  synchronized WitnessedTime withDisputesThrough(WitnessedTime stored, long index) {
+  private WitnessedTime withOwnDisputesThrough(WitnessedTime stored, long index) {
     List<Finding> passed =
         Stream.concat(taken.stream(), waiting.stream())
             .takeWhile(finding -> finding.index <= index)
@@ -99,6 +131,7 @@ final class ClockFindings {
   }
 
   synchronized void goOnFrom(long index) {
+    inherited.clear();
     while (!taken.isEmpty()) {
       waiting.addFirst(taken.removeLast());
     }

@@ -92,6 +92,16 @@ public final class WallClock implements OutsideClock {
     return findings.withDisputesThrough(stored, index);
   }
 
+  /** What a crash would lose now. */
+  public List<WitnessedTime.Dispute> unstoredDisputes() {
+    return findings.unstoredDisputes();
+  }
+
+  /** Takes an earlier run's {@link #unstoredDisputes}, for {@link #withDisputesThrough} to add. */
+  public void inherit(List<WitnessedTime.Dispute> disputes) {
+    findings.inherit(disputes);
+  }
+
   @Override
   public void stored() {
     findings.dropTaken();
