@@ -66,7 +66,6 @@ A put that replaces a null version still leaves no tombstone, since it may have 
 ## What it does not do
 
 - An old version that a later file lacks stays stored, as a key does that is merely absent.
-- An export's versions keep their ids, so one from another cluster can have the id of a version that was removed here before the migration.
 - Files without a time cannot be ordered. The bucket then agrees with the last one, or its keys are reported.
 
 ## Tests

@@ -49,7 +49,8 @@ final class ImportCommand extends ClientCommand {
       description =
           "Take the files as true at --as-of, though they are older than the migration. Keys that"
               + " were deleted before it come back. You confirm that their data has not been"
-              + " freed.")
+              + " freed, and with another cluster's export that no program holds a removed"
+              + " version's id.")
   private boolean revive;
 
   @Option(

@@ -282,6 +282,29 @@ class VersionTransferTest {
   }
 
   @Test
+  void norDoesARowOfAnotherClustersExportUnlessTheUserVouches() throws IOException {
+    cli.ok("mb", "foreign", "--versioning", "enabled");
+    String removed = put("foreign/k", "ours");
+    cli.ok("rm", "foreign/k", "--version-id", removed);
+    Path export =
+        Files.writeString(
+            temp.resolve("foreign.jsonl"),
+            """
+            {"format":"quarry-meta-export","version":3,"index":9}
+            {"bucket":"foreign","key":"k","versionId":"%s","isLatest":true,"size":1,"etag":"theirs","modifiedMs":2000}
+            {"end":"quarry-meta-export","rows":1,"objects":1}
+            """
+                .formatted(removed));
+    Instant begun = begin("foreign");
+
+    assertThat(importFile(4, export, "--as-of", begun).get("unsettled").asInt()).isOne();
+    assertThat(idsOf("foreign")).isEmpty();
+
+    importFile(0, export, "--as-of", begun, "--revive");
+    assertThat(idsOf("foreign")).containsExactly(removed);
+  }
+
+  @Test
   void aTenantsMigrationHasIdsForAHistoryBeneathItsWrites(@TempDir Path home) throws Exception {
     List<String> rows = new ArrayList<>();
     for (String key : List.of("free", "written")) {
@@ -542,7 +565,7 @@ class VersionTransferTest {
     cli.ok("cp", "notes/k", "notes/k", "--version-id", first);
     assertThat(client.stat("notes", "k").object().orElseThrow().etag()).isEqualTo("one");
     assertThat(cli.ok("stat-bucket", "notes").out()).containsPattern("versioning +enabled");
-    assertThat(cli.ok("watch", "notes", "--object-model", "--after", 0, "--limit", 4).out())
+    assertThat(cli.ok("watch", "notes", "--knows-versions", "--after", 0, "--limit", 4).out())
         .contains("old-version", "version " + first);
 
     assertThat(cli.run("rb", "notes").code()).isEqualTo(4);

@@ -53,6 +53,7 @@ record Veto(Admission admission, ImportOptions options, long listedMs, StoredKey
       for (Row row : gap.rows()) {
         String reason = ofDelete(row);
         reason = reason != null ? reason : ofOverwrite(row, gap, history.others);
+        reason = reason != null ? reason : ofId(row);
         if (reason == null && !row.isOwn() && !key.versions().isEmpty()) {
           reason = ofListing(row.knownMs(), listedMs);
         }
@@ -62,6 +63,15 @@ record Veto(Admission admission, ImportOptions options, long listedMs, StoredKey
       }
     }
     return history.changesTop() ? ofNewTop(history.latest()) : null;
+  }
+
+  /** Another log gave this id, and nothing records the ids that were removed before a migration. */
+  private @Nullable String ofId(Row row) {
+    boolean keepsForeignId = !row.isOwn() && row.rank() != 0 && !row.isNullVersion();
+    return keepsForeignId && !admission.tracking().getIsFirst() && isSeen(row.rank())
+        ? "the row has another cluster's id, which a version that was removed here may have had; if"
+            + " no program holds such an id, add --revive"
+        : null;
   }
 
   /** A write that makes a null version removes the one before it, and leaves no tombstone. */
