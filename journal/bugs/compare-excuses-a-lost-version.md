@@ -6,10 +6,11 @@ Fixed before the release of 0.7.0. Found by independent model-run testing of the
 
 **Cause.** It told a key's old versions apart by their size alone. So the three counted as one, and the version that the delete uncovered passed for them.
 
-**Fix.** It also goes by the etag. A row without one still goes by its size.
+**Fix.** The first fix also went by the etag. A write then still explained every lost version with the same bytes, and one marker explained all others.
+Now the versions that the log shows changed or removed are paired with the rows that are left over, one to one, as stored versions are (`UnpairedVersions`). One that has a row already explains no other.
 
-**What it does not see.** A write to one of a key's delete markers still explains another, and so does a write to a version with the same bytes.
+It also compares a latest delete marker, which nothing did, and the order of the versions (`VersionOrder`). Times alone do not prove an order, since a store may date a version by the start of its upload. So the file's own order must agree with them, unless ids or `isLatest` settle it. A null version is left out, since a patch can move it.
 
-**Cost.** None that shows.
+**Cost.** More memory for each key that differs, within the same limit. It was not timed.
 
-**Test.** `CompareTest.aWriteToAnotherVersionOfTheSameSizeExcusesNoLostOne`.
+**Tests.** In `CompareTest`: `aWriteToAnotherVersionOfTheSameSizeExcusesNoLostOne`, `aWriteExcusesOneRowThoughAllAreAlike`, `versionsAreInTheOrderThatTheInventoryProves` and `aLatestMarkerThatTheInventoryLacksIsADifference`.

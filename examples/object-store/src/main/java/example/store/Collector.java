@@ -94,7 +94,8 @@ public final class Collector {
       } catch (QuarryException e) {
         switch (e.code()) {
           case CURSOR_COMPACTED -> mustSweep = true;
-          case UNAVAILABLE, OUTCOME_UNKNOWN, PIN_LOST, NO_SUCH_BUCKET, NO_SUCH_UPLOAD -> LOG.warn("Trying again: {}", e.toString());
+          case UNAVAILABLE, OUTCOME_UNKNOWN, PIN_LOST, NO_SUCH_BUCKET, NO_SUCH_UPLOAD ->
+              LOG.warn("Trying again: {}", e.toString());
           default -> throw e;
         }
       } catch (IOException e) {
@@ -164,8 +165,8 @@ public final class Collector {
 
   /**
    * Stands in for changes that cannot be read. The files are listed first: each had its part by
-   * then, so one that nothing holds later is dead. The stream takes over from
-   * before the listing, since a blob can be made and die between that and the snapshot.
+   * then, so one that nothing holds later is dead. The stream takes over from before the listing,
+   * since a blob can be made and die between that and the snapshot.
    */
   private Cursor sweep() throws IOException {
     metadata.readIndex();

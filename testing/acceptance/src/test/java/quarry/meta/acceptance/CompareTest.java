@@ -9,7 +9,9 @@ import com.google.protobuf.ByteString;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,15 +19,20 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.DeleteOp;
+import quarry.meta.client.ListQuery;
+import quarry.meta.client.ObjectVersion;
 import quarry.meta.client.PatchOp;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
@@ -165,6 +172,82 @@ class CompareTest {
 
     assertThat(run.out())
         .contains("Old versions: 1 the same, 1 changed since the inventory, 2 different");
+    assertThat(run.code()).isEqualTo(4);
+  }
+
+  /** Each letter is a version: lost, kept, or removed after the inventory began. */
+  @ParameterizedTest
+  @CsvSource({
+    "LRK, false, 1", "RLK, false, 1", "LKR, false, 1", "LR, false, 1", "LLKRK, false, 2",
+    "RRK, false, 0", "KRR, false, 0", "LRK, true, 1", "KKL, true, 1", "LKR, true, 1",
+    "KRR, true, 0"
+  })
+  void aWriteExcusesOneRowThoughAllAreAlike(String fates, boolean areMarkers, int lost)
+      throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    StringBuilder rows = new StringBuilder("key,size,etag,modified,isLatest,isDeleteMarker\n");
+    List<DeleteOp> removals = new ArrayList<>();
+    for (int i = 0; i < fates.length(); i++) {
+      Receipt write =
+          areMarkers ? client.delete(bucket, "a") : client.put(bucket, PutOp.of("a", 1, "e"));
+      removals.add(DeleteOp.of("a").versionId(write.versionId().orElseThrow()));
+      Instant time =
+          client.versions().list(ListQuery.of(bucket)).versions().getFirst().object().modified();
+      rows.append(
+          "a,%s,%s,%b,%b\n"
+              .formatted(areMarkers ? "," : "1,e", time, i == fates.length() - 1, areMarkers));
+    }
+    Consumer<Character> remove =
+        fate ->
+            IntStream.range(0, fates.length())
+                .filter(i -> fates.charAt(i) == fate)
+                .forEach(i -> client.delete(bucket, removals.get(i)));
+    remove.accept('L');
+    Instant asOf = beginInventory();
+    remove.accept('R');
+
+    Cli.Run run = compare(asOf, rows.toString());
+
+    assertThat(run.out()).containsPattern("Old versions: .*, %d different".formatted(lost));
+    assertThat(run.code()).isEqualTo(lost == 0 ? 0 : 4);
+  }
+
+  /** Each digit is a version and its hour, in the order of the puts and then in the file's. */
+  @ParameterizedTest
+  @CsvSource({"123, 321, 0", "213, 321, 4", "2314, 4321, 4", "213, 312, 0", "123, 123, 0"})
+  void versionsAreInTheOrderThatTheInventoryProves(String stored, String listed, int code)
+      throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    IntFunction<Instant> timeOf = digit -> LONG_AGO.plus(Duration.ofHours(digit - '0'));
+    stored
+        .chars()
+        .forEach(it -> client.put(bucket, PutOp.of("a", it, "e").modified(timeOf.apply(it))));
+    StringBuilder rows = new StringBuilder("key,size,etag,modified,isLatest\n");
+    for (int it : listed.chars().toArray()) {
+      rows.append(
+          "a,%d,e,%s,%b\n"
+              .formatted(it, timeOf.apply(it), it == stored.chars().max().orElseThrow()));
+    }
+
+    Cli.Run run = compare(beginInventory(), rows.toString());
+
+    assertThat(run.code()).as(run.err()).isEqualTo(code);
+    assertThat(run.err().contains("in another order")).isEqualTo(code == 4);
+  }
+
+  @Test
+  void aLatestMarkerThatTheInventoryLacksIsADifference() throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    client.delete(bucket, "a");
+    client.delete(bucket, "a");
+    ObjectVersion first = client.versions().list(ListQuery.of(bucket)).versions().getLast();
+    String rows =
+        "key,size,etag,modified,isLatest,isDeleteMarker\na,,,%s,true,true\n"
+            .formatted(first.object().modified());
+
+    Cli.Run run = compare(beginInventory(), rows);
+
+    assertThat(run.err()).contains("has a delete marker that the inventory lacks");
     assertThat(run.code()).isEqualTo(4);
   }
 

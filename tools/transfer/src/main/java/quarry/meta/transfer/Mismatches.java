@@ -3,14 +3,17 @@ package quarry.meta.transfer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.client.QuarryClient;
 import quarry.meta.protocol.Texts;
@@ -33,24 +36,7 @@ final class Mismatches implements ChangesSince.Reader {
       ", and the clocks disagree on whether it was written before that began; use a newer"
           + " inventory";
 
-  /** A key's current object, or else those of its old versions that have one size and etag. */
-  private record Name(String bucket, ByteString key, long versionSize, String versionEtag) {
-    private static final long CURRENT = -1;
-    private static final long MARKER = -2;
-
-    Name(String bucket, ByteString key) {
-      this(bucket, key, CURRENT, "");
-    }
-
-    Name(String bucket, ByteString key, ObjectRecord version, boolean isMarker) {
-      this(bucket, key, isMarker ? MARKER : version.getSize(), isMarker ? "" : version.getEtag());
-    }
-
-    /** The name that a row gives it which has no etag. */
-    Name withoutEtag() {
-      return new Name(bucket, key, versionSize, "");
-    }
-  }
+  private record Name(String bucket, ByteString key) {}
 
   /**
    * Why the log may lack a write since an inventory, and why it may show an earlier one as such.
@@ -60,6 +46,9 @@ final class Mismatches implements ChangesSince.Reader {
   private record Pending(Name name, BucketComparison counts, Mismatch mismatch) {}
 
   private final Map<Name, Pending> pending = new LinkedHashMap<>();
+
+  /** A key with a long history comes in slices. */
+  private final Map<Name, List<UnpairedVersions>> versions = new LinkedHashMap<>();
 
   /** The keys that a write explains, if its time is right. */
   private final Set<Name> explained = new HashSet<>();
@@ -79,34 +68,27 @@ final class Mismatches implements ChangesSince.Reader {
   }
 
   void add(BucketComparison counts, ByteString key, Mismatch mismatch) {
-    add(counts, new Name(counts.bucket(), key), mismatch);
-  }
-
-  /**
-   * Adds an old version that only one side has. A later write to one of the key's versions of the
-   * same size and etag explains it.
-   *
-   * @param listed its row, if that side is the inventory
-   */
-  void addVersion(BucketComparison counts, KeyState version, @Nullable Row listed) {
-    String cause =
-        listed == null
-            ? "has an old version that the inventory lacks"
-            : "lacks an old version that the inventory has, or has it with other fields";
-    Mismatch.Verdict verdict = Mismatch.Verdict.DIFFERENT;
-    add(
-        counts,
-        new Name(counts.bucket(), version.record().getKey(), version.record(), version.deleted()),
-        new Mismatch(listed, null, cause, new Mismatch.Verdicts(verdict, verdict)));
-  }
-
-  private void add(BucketComparison counts, Name name, Mismatch mismatch) {
+    Name name = new Name(counts.bucket(), key);
     Row row = mismatch.listed();
     ObjectRecord listed = row == null ? ObjectRecord.getDefaultInstance() : row.state().record();
     pending.put(name, new Pending(name, counts, mismatch));
-    bytes +=
+    charge(
         Math.max(name.key.size(), listed.getSerializedSize())
-            + OVERHEAD_BYTES * (1L + listed.getUserMetadataCount());
+            + OVERHEAD_BYTES * (1L + listed.getUserMetadataCount()));
+  }
+
+  void add(UnpairedVersions left) {
+    Name name = new Name(left.counts.bucket(), left.key);
+    versions.computeIfAbsent(name, _ -> new ArrayList<>()).add(left);
+    charge(left.bytes(OVERHEAD_BYTES));
+  }
+
+  private Stream<UnpairedVersions> unpaired() {
+    return versions.values().stream().flatMap(List::stream);
+  }
+
+  private void charge(long moreBytes) {
+    bytes += moreBytes;
     if (bytes > MAX_BYTES) {
       settle();
     }
@@ -114,10 +96,15 @@ final class Mismatches implements ChangesSince.Reader {
 
   /** Counts every mismatch that has been added. */
   void settle() {
-    if (pending.isEmpty()) {
+    if (pending.isEmpty() && versions.isEmpty()) {
       return;
     }
-    long sinceMs = pending.values().stream().mapToLong(left -> left.counts.sinceMs).min().orElse(0);
+    long sinceMs =
+        Stream.concat(
+                pending.values().stream().map(Pending::counts), unpaired().map(left -> left.counts))
+            .mapToLong(counts -> counts.sinceMs)
+            .min()
+            .orElse(0);
     ChangesSince log = new ChangesSince(client, sinceMs);
     ChangesSince.Span span = log.replay(this);
     LogClock clock = LogClock.read(client);
@@ -129,6 +116,8 @@ final class Mismatches implements ChangesSince.Reader {
               ofLength, clock.whyUnproved(counts.asOfMs, counts.sinceMs, ofLength == null));
         };
     pending.values().forEach(left -> count(left, flaws.computeIfAbsent(left.counts, findFlaws)));
+    unpaired().forEach(left -> count(left, flaws.computeIfAbsent(left.counts, findFlaws)));
+    versions.clear();
     explained.clear();
     doubtedBodies.clear();
     pending.clear();
@@ -146,10 +135,14 @@ final class Mismatches implements ChangesSince.Reader {
     Predicate<Name> isVoid = name -> timeMs < requireNonNull(pending.get(name)).counts.sinceMs;
     explained.removeIf(isVoid);
     doubtedBodies.removeIf(isVoid);
+    unpaired()
+        .filter(left -> timeMs < left.counts.sinceMs)
+        .forEach(UnpairedVersions::forgetChanges);
   }
 
   @Override
   public void onChange(Change change, long timeMs, boolean isUncovered) {
+    onOldVersion(change, timeMs);
     excuseIf(
         new Name(change.getBucket(), change.getKey()),
         timeMs,
@@ -163,12 +156,9 @@ final class Mismatches implements ChangesSince.Reader {
 
   @Override
   public void onOldVersion(Change change, long timeMs) {
-    ObjectRecord version = change.hasBefore() ? change.getBefore() : change.getAfter();
-    Name name = new Name(change.getBucket(), change.getKey(), version, version.getDeleteMarker());
-    // One that has only become old cannot be why another is missing.
-    Predicate<Pending> isExplained = found -> change.hasBefore() || found.mismatch.listed() == null;
-    excuseIf(name, timeMs, isExplained);
-    excuseIf(name.withoutEtag(), timeMs, isExplained);
+    versions.getOrDefault(new Name(change.getBucket(), change.getKey()), List.of()).stream()
+        .filter(left -> timeMs >= left.counts.sinceMs)
+        .forEach(left -> left.onChange(change));
   }
 
   private boolean explains(Change change, Pending found, boolean isUncovered) {
@@ -211,22 +201,45 @@ final class Mismatches implements ChangesSince.Reader {
       countUndecided(left.counts, key, UNKNOWN_BODY);
       return;
     }
+    count(left.counts, key, mismatch.cause(), verdict, flaws);
+  }
+
+  private void count(UnpairedVersions left, Flaws flaws) {
+    // Removing a version leaves no time, so only a whole log shows that nobody has.
+    Mismatch.Verdict unexplained =
+        flaws.ofLength == null ? Mismatch.Verdict.DIFFERENT : Mismatch.Verdict.UNDECIDED;
+    left.judge(
+        (cause, isExplained) ->
+            count(
+                left.counts,
+                left.key,
+                cause,
+                isExplained ? Mismatch.Verdict.CHANGED : unexplained,
+                flaws));
+  }
+
+  private void count(
+      BucketComparison counts,
+      ByteString key,
+      String cause,
+      Mismatch.Verdict verdict,
+      Flaws flaws) {
     if (verdict == Mismatch.Verdict.DIFFERENT) {
-      countDifferent(left.counts, key, mismatch);
+      countDifferent(counts, key, cause);
     } else if (flaws.ofTimes != null) {
-      countUndecided(left.counts, key, mismatch.cause() + ", and " + flaws.ofTimes);
+      countUndecided(counts, key, cause + ", and " + flaws.ofTimes);
     } else if (verdict == Mismatch.Verdict.CHANGED) {
-      left.counts.changed++;
+      counts.changed++;
     } else if (flaws.ofLength != null) {
-      countUndecided(left.counts, key, mismatch.cause() + ", but " + flaws.ofLength);
+      countUndecided(counts, key, cause + ", but " + flaws.ofLength);
     } else {
-      countUndecided(left.counts, key, mismatch.cause() + CLOCKS_DISAGREE);
+      countUndecided(counts, key, cause + CLOCKS_DISAGREE);
     }
   }
 
-  private void countDifferent(BucketComparison counts, ByteString key, Mismatch mismatch) {
+  void countDifferent(BucketComparison counts, ByteString key, String cause) {
     if (++counts.different <= NAMED_PER_BUCKET) {
-      report(counts, key, mismatch.cause());
+      report(counts, key, cause);
     }
     if (counts.different == 1) {
       onDifferingBucket.accept(counts.bucket());

@@ -77,19 +77,32 @@ final class OldVersionComparer {
     }
     List<Row> rows = KeyHistory.oldestFirst(key);
     VersionMatches matches = new VersionMatches(rows, stored);
-    // The newest is the latest row, or else the last of the slice before.
-    for (int i = 0; i < rows.size() - 1; i++) {
-      if (matches.of(i) != null) {
-        counts.same++;
+    UnpairedVersions unpaired = new UnpairedVersions(counts, key.key());
+    // The newest is the last of the slice before, or else the latest row. An object there has been
+    // compared already.
+    boolean endsInMarker = key.slice().isFirst() && rows.getLast().state().deleted();
+    for (int i = 0; i < rows.size(); i++) {
+      StoredVersion match = matches.of(i);
+      boolean isOld = i < rows.size() - 1;
+      if (match == null) {
+        unpaired.addRow(rows.get(i), isOld || endsInMarker);
       } else {
-        mismatches.addVersion(counts, rows.get(i).state(), rows.get(i));
+        unpaired.addPaired(match);
+        counts.same += isOld ? 1 : 0;
       }
     }
     for (StoredVersion other : matches.others()) {
       boolean isTop = key.slice().isFirst() && other.equals(stored.getFirst());
-      if (!isTop && other.state().arrivalMs() < counts.sinceMs) {
-        mismatches.addVersion(counts, other.state(), null);
+      boolean isCompared = isTop && !(endsInMarker && other.state().deleted());
+      if (!isCompared && other.state().arrivalMs() < counts.sinceMs) {
+        unpaired.addUnlisted(other);
       }
+    }
+    if (VersionOrder.isBroken(key, rows, matches, counts.sinceMs)) {
+      mismatches.countDifferent(counts, key.key(), "has its versions in another order");
+    }
+    if (!unpaired.isEmpty()) {
+      mismatches.add(unpaired);
     }
   }
 

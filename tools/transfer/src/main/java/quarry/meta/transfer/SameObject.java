@@ -41,8 +41,12 @@ final class SameObject {
         && row.export() == null
         && isShown(row.state(), held)
         && held.arrivalMs() <= row.fileMs()
-        && (held.record().getPartCount() > 0
-            || MULTIPART_ETAG.matcher(held.record().getEtag()).matches());
+        && isMultipart(held);
+  }
+
+  static boolean isMultipart(KeyState held) {
+    return held.record().getPartCount() > 0
+        || MULTIPART_ETAG.matcher(held.record().getEtag()).matches();
   }
 
   /** Is false only if the row is provably of another write, so that both may be kept. */

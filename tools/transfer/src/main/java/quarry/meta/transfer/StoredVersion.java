@@ -1,5 +1,8 @@
 package quarry.meta.transfer;
 
+import quarry.meta.protocol.VersionIds;
+import quarry.meta.protocol.wire.ObjectRecord;
+
 /**
  * A version or delete marker that a key has.
  *
@@ -8,6 +11,14 @@ package quarry.meta.transfer;
  * @param version of its record's last write
  */
 record StoredVersion(Present present, long rank, boolean isNull, long version) {
+  static StoredVersion of(ObjectRecord record, Present found) {
+    return new StoredVersion(
+        new Present(found.state().withoutId(), found.writer()),
+        VersionIds.rank(record),
+        record.getVersionId() == VersionIds.NULL,
+        record.getVersion());
+  }
+
   KeyState state() {
     return present.state();
   }

@@ -87,12 +87,7 @@ final class StoredVersions {
       Present found =
           Present.ofRecord(
               record.getKey(), whole, tracking, imported.contains(record.getVersion()));
-      versions.add(
-          new StoredVersion(
-              new Present(found.state().withoutId(), found.writer()),
-              VersionIds.rank(record),
-              record.getVersionId() == VersionIds.NULL,
-              record.getVersion()));
+      versions.add(StoredVersion.of(record, found));
     }
     return new StoredKeys.Key(key.rows(), key.object(), key.version(), key.tombstone(), versions);
   }
