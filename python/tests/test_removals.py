@@ -183,6 +183,10 @@ def test_a_removal_that_is_wider_than_the_glob_spares_what_came_later(
     next_millisecond()
     other.write("in/1/new", "in/2/new", "in/new")
     fs.glob(f"{bucket}/{glob}")
+    if tree == "large" and recursive:
+        with pytest.raises(OSError, match="nothing was removed, since .*/in/1/new may have arrived"):
+            fs.rm(f"{bucket}/{removal}", recursive=True)
+        fs.cat_file(f"{bucket}/in/1/new")
     fs.rm(f"{bucket}/{removal}", recursive=recursive)
     assert other.keys() == left
 
