@@ -177,7 +177,7 @@ public final class Authority {
     X509Certificate old = record(requireValid(name).keyId()).certificate();
     Signer.of(own).requirePermits(Holder.of(old), moreHosts);
     List<String> hosts = new ArrayList<>(moreHosts);
-    hosts.addAll(Certificates.hosts(old));
+    hosts.addAll(CertifiedHosts.of(old));
     return certify(Holder.of(old), old.getPublicKey(), hosts, lifetime).resolve(CERTIFICATE_FILE);
   }
 
@@ -221,7 +221,7 @@ public final class Authority {
             .max(Comparator.comparing((Issued c) -> !c.revoked()).thenComparing(Issued::expires));
     return newest.isEmpty()
         ? List.of()
-        : Certificates.hosts(record(newest.get().holder().keyId()).certificate());
+        : CertifiedHosts.of(record(newest.get().holder().keyId()).certificate());
   }
 
   /** Every credential that has had a name. */

@@ -11,7 +11,6 @@ import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
-import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
@@ -152,19 +151,6 @@ final class Certificates {
       certificate.addExtension(Extension.subjectAlternativeName, false, new GeneralNames(names));
     }
     return sign(certificate, authorityKey);
-  }
-
-  /** Returns the names and addresses that a node's certificate is valid for. */
-  static List<String> hosts(X509Certificate certificate) {
-    try {
-      return Objects.requireNonNullElse(
-              certificate.getSubjectAlternativeNames(), List.<List<?>>of())
-          .stream()
-          .map(host -> String.valueOf(host.get(1)))
-          .toList();
-    } catch (CertificateParsingException e) {
-      throw new IllegalArgumentException("a certificate's host names are damaged", e);
-    }
   }
 
   static GeneralName hostName(String host) {

@@ -72,7 +72,7 @@ public final class NodeSecurity {
       throws IOException {
     return folder.tls(
         (key, certificate) -> {
-          hosts = Certificates.hosts(certificate);
+          hosts = CertifiedHosts.of(certificate);
           begins = certificate.getNotBefore().toInstant();
           expires = certificate.getNotAfter().toInstant();
           return SslContextBuilder.forServer(key, chainOf(certificate))

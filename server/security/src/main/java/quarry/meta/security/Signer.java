@@ -163,7 +163,7 @@ record Signer(PrivateKey key, List<X509Certificate> chain) {
     } catch (GeneralSecurityException e) {
       throw new IllegalArgumentException(
           "clients would refuse the certificate that this authority signs for %s, with the names %s: %s"
-              .formatted(node.name(), Certificates.hosts(path.getFirst()), e.getMessage()),
+              .formatted(node.name(), CertifiedHosts.of(path.getFirst()), e.getMessage()),
           e);
     }
   }
