@@ -6,7 +6,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -109,13 +111,6 @@ public final class ThreadPlacement {
   /** Pools start threads on demand, so new ones are looked for this often. */
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-  /**
-   * The compiler keeps its priority this long, since all else is slow until it has been compiled.
-   * Not on a listener's only core, a third of which it would take from the replay of the log. See
-   * journal/restarting-listeners.md.
-   */
-  private static final Duration COMPILING = Duration.ofMinutes(1);
-
   private static final Path TASKS = Path.of("/proc/self/task");
 
   // Counted from the field after the thread's name.
@@ -125,14 +120,15 @@ public final class ThreadPlacement {
   private final LinuxScheduler scheduler;
   private final boolean isVoter;
   private final int loopsToPin;
+  private final CompilerTurn compilerTurn;
   private int lastCore = -1;
-  private boolean isStarting;
 
   private ThreadPlacement(LinuxScheduler scheduler, boolean isVoter, int loopsToPin) {
     this.isVoter = isVoter;
     this.scheduler = scheduler;
     this.loopsToPin = loopsToPin;
-    this.isStarting = isVoter || Runtime.getRuntime().availableProcessors() > 1;
+    this.compilerTurn =
+        new CompilerTurn(isVoter, Runtime.getRuntime().availableProcessors(), System.nanoTime());
   }
 
   /**
@@ -146,7 +142,6 @@ public final class ThreadPlacement {
   }
 
   private static void run(boolean isVoter, int loopsToPin) {
-    long started = System.nanoTime();
     try {
       ThreadPlacement placement = new ThreadPlacement(new LinuxScheduler(), isVoter, loopsToPin);
       for (Set<Integer> known = Set.of(); ; Thread.sleep(INTERVAL)) {
@@ -156,21 +151,37 @@ public final class ThreadPlacement {
             placement.place(thread, nameOf(thread));
           }
         }
-        if (placement.isStarting) {
-          live.removeIf(thread -> nameOf(thread).startsWith(COMPILER));
-          placement.isStarting = System.nanoTime() - started < COMPILING.toNanos();
-        }
         known = live;
+        if (!placement.compilerTurn.isOver()) {
+          placement.watchCompilerTurn(live);
+        }
       }
     } catch (Throwable e) {
       LOG.warn("Threads keep their default scheduling, so reads may have longer tails", e);
     }
   }
 
+  private void watchCompilerTurn(Set<Integer> threads) throws Throwable {
+    Map<Integer, CompilerTurn.Times> loops = new HashMap<>();
+    for (int thread : threads) {
+      if (nameOf(thread).startsWith(REQUEST_LOOPS)) {
+        loops.put(thread, CompilerTurn.Times.parse(read(thread, "schedstat")));
+      }
+    }
+    compilerTurn.observe(loops, System.nanoTime());
+    if (compilerTurn.isOver()) {
+      for (int thread : threads) {
+        if (nameOf(thread).startsWith(COMPILER)) {
+          place(thread, COMPILER);
+        }
+      }
+    }
+  }
+
   private void place(int thread, String name) throws Throwable {
     BitSet cores = scheduler.ownCores();
     boolean loopsFillCores = loopsToPin > 1 && loopsToPin == cores.cardinality();
-    int niceness = nicenessOf(name, isVoter, isStarting, loopsFillCores);
+    int niceness = nicenessOf(name, isVoter, !compilerTurn.isOver(), loopsFillCores);
     if (niceness > 0) {
       scheduler.lowerPriority(thread, niceness);
     }
@@ -182,8 +193,10 @@ public final class ThreadPlacement {
     }
   }
 
-  static int nicenessOf(String name, boolean isVoter, boolean isStarting, boolean loopsFillCores) {
-    Priority priority = isStarting && name.startsWith(COMPILER) ? null : priorityOf(name, isVoter);
+  static int nicenessOf(
+      String name, boolean isVoter, boolean isCompilersTurn, boolean loopsFillCores) {
+    Priority priority =
+        isCompilersTurn && name.startsWith(COMPILER) ? null : priorityOf(name, isVoter);
     boolean isBehind =
         loopsFillCores && (priority != null || BESIDE_LOOPS.stream().anyMatch(name::startsWith));
     return (priority == null ? 0 : priority.niceness) + (isBehind ? LOOPS_NICENESS : 0);
