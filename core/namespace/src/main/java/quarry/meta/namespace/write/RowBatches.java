@@ -3,6 +3,7 @@ package quarry.meta.namespace.write;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import quarry.meta.namespace.codec.RowKey;
 import quarry.meta.namespace.state.AppliedState;
 import quarry.meta.namespace.state.NamespaceView;
 import quarry.meta.namespace.store.RowReceiver;
@@ -59,10 +60,10 @@ final class RowBatches {
         host.runOnPipeline(() -> batch.forEach(Wanted::readAlone));
         return;
       }
-      List<byte[]> keys = new ArrayList<>(batch.size());
-      batch.forEach(wanted -> keys.add(wanted.row().key.bytes()));
+      List<RowKey> keys = batch.stream().map(wanted -> wanted.row().key).toList();
+      state.rowCache().prefetch(keys);
       Results results = new Results(batch, view.index());
-      view.rows().getEach(keys, results);
+      view.rows().getEach(keys.stream().map(RowKey::bytes).toList(), results);
       results.passOn();
     }
   }

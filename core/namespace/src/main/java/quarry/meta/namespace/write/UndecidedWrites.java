@@ -3,6 +3,7 @@ package quarry.meta.namespace.write;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -35,6 +36,8 @@ final class UndecidedWrites {
 
   /** Between turns, committed writes are answered and applied ones are retired. */
   private static final int MAX_KEYS_PER_TURN = 8192;
+
+  private static final int FETCHED_TOGETHER = 32;
 
   /** What bulk writes lock, in place of their many keys. No row has an empty key. */
   private static final RowKey BULK_LANE = new RowKey(new byte[0]);
@@ -146,7 +149,7 @@ final class UndecidedWrites {
 
   /** Decides the writes that have nothing to wait for, and starts the reads of the others. */
   void start(List<PendingWrite> attempts) {
-    prefetch(attempts);
+    state.rowCache().prefetch(prefetch(attempts));
     long index = appliedIndex();
     for (PendingWrite attempt : attempts) {
       boolean isReady =
@@ -178,7 +181,10 @@ final class UndecidedWrites {
     if (ready.isEmpty() || !mayDecide.getAsBoolean()) {
       return;
     }
-    for (int keys = 0; !ready.isEmpty(); ) {
+    for (int keys = 0, fetched = 0; !ready.isEmpty(); fetched--) {
+      if (fetched == 0) {
+        fetched = prefetchReady();
+      }
       if (keys >= MAX_KEYS_PER_TURN) {
         host.runOnPipeline(() -> {});
         break;
@@ -238,7 +244,19 @@ final class UndecidedWrites {
     scans.release(write);
   }
 
-  private void prefetch(List<PendingWrite> attempts) {
+  /** Their rows were read on another core. Returns how many of the first it has fetched. */
+  private int prefetchReady() {
+    List<PendingWrite> next = new ArrayList<>(FETCHED_TOGETHER);
+    for (Iterator<Write> writes = ready.iterator();
+        writes.hasNext() && next.size() < FETCHED_TOGETHER; ) {
+      next.add(writes.next().attempt);
+    }
+    prefetch(next);
+    return next.size();
+  }
+
+  /** Returns the keys that the row cache may have. */
+  private List<RowKey> prefetch(List<PendingWrite> attempts) {
     long sum = 0;
     for (PendingWrite attempt : attempts) {
       sum += attempt.isBulk() ? 0 : attempt.touch();
@@ -255,7 +273,7 @@ final class UndecidedWrites {
       }
     }
     pending.prefetch(keys);
-    state.rowCache().prefetch(keys);
+    return keys;
   }
 
   /** Takes what the cache has of the write's unread rows, and returns whether that was all. */

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AioQueue implements ReadQueue, AutoCloseable {
   /** Reads at the disk at once. At a millisecond each, that is more than one loop can ask for. */
-  private static final int DEPTH = 128;
+  public static final int DEPTH = 128;
 
   // struct iocb and struct io_event, from linux/aio_abi.h. Operation 0 is a read.
   private static final long IOCB_BYTES = 64;
@@ -42,8 +42,8 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
   private record Read(Folder.Reader file, long offset, int length, Done done) {}
 
   private final Arena arena = Arena.ofAuto();
-  private final MemorySegment buffers =
-      arena.allocate((long) DEPTH * MAX_BYTES, DiskFile.ALIGNMENT);
+  private final int slotBytes;
+  private final MemorySegment buffers;
   private final MemorySegment blocks = arena.allocate(DEPTH * IOCB_BYTES, Long.BYTES);
   private final MemorySegment pointers = arena.allocate(JAVA_LONG, DEPTH);
   private final MemorySegment events = arena.allocate(DEPTH * EVENT_BYTES, Long.BYTES);
@@ -70,10 +70,17 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
    * @param fallback for files that are not open for direct reads, and reads that the kernel refuses
    */
   public AioQueue(ReadQueue fallback) throws IOException {
+    this(fallback, MAX_BYTES);
+  }
+
+  /** Takes less memory, and leaves reads of more than {@code slotBytes} to the fallback. */
+  public AioQueue(ReadQueue fallback, int slotBytes) throws IOException {
     if (!Libc.IS_KNOWN_LINUX) {
       throw new IOException("AIO needs Linux on x86-64 or ARM64");
     }
     this.fallback = fallback;
+    this.slotBytes = slotBytes;
+    this.buffers = arena.allocate((long) DEPTH * slotBytes, DiskFile.ALIGNMENT);
     MemorySegment made = arena.allocate(JAVA_LONG);
     Libc.syscall("io_setup", Libc.SYS_IO_SETUP, DEPTH, made.address(), 0, 0, 0);
     context = made.get(JAVA_LONG, 0);
@@ -93,7 +100,11 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
 
   @Override
   public void add(Folder.Reader file, long offset, int length, Done done) {
-    if (file instanceof DiskFile disk && disk.direct && !closed && !couldBlock) {
+    if (file instanceof DiskFile disk
+        && disk.direct
+        && length <= slotBytes
+        && !closed
+        && !couldBlock) {
       waiting.add(new Read(disk, offset, length, done));
     } else {
       fallBack(new Read(file, offset, length, done));
@@ -209,7 +220,7 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
     blocks.set(JAVA_LONG, at + IOCB_DATA, slot);
     blocks.set(JAVA_INT, at + IOCB_RW_FLAGS, RWF_NOWAIT);
     blocks.set(JAVA_INT, at + IOCB_FILDES, ((DiskFile) read.file).fd);
-    blocks.set(JAVA_LONG, at + IOCB_BUF, buffers.address() + (long) slot * MAX_BYTES);
+    blocks.set(JAVA_LONG, at + IOCB_BUF, buffers.address() + (long) slot * slotBytes);
     blocks.set(JAVA_LONG, at + IOCB_NBYTES, read.length);
     blocks.set(JAVA_LONG, at + IOCB_OFFSET, read.offset);
     blocks.set(JAVA_INT, at + IOCB_FLAGS, IOCB_FLAG_RESFD);
@@ -234,7 +245,7 @@ public final class AioQueue implements ReadQueue, AutoCloseable {
     Read read = requireNonNull(started[slot]);
     try {
       if (result == read.length) {
-        read.done.read(buffers.asSlice((long) slot * MAX_BYTES, read.length));
+        read.done.read(buffers.asSlice((long) slot * slotBytes, read.length));
       } else if (result >= 0 || result == -Libc.EAGAIN) {
         // A read that may not wait can also stop short. The fallback tells that from a file's end.
         fallBack(read);

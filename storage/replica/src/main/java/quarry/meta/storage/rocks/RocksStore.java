@@ -90,7 +90,7 @@ public final class RocksStore implements DiskStore {
     this.indexes = new IndexMemory(db, store.indexBytes());
     this.preload = opened.readOnly() ? null : new IndexPreload(db, opened.options());
     this.compaction = new CompactionPace(db, opened.limiter());
-    this.lookups = new TableLookups(db, indexes, store.bufferBytes());
+    this.lookups = new TableLookups(db, indexes);
     if (!opened.readOnly()) {
       lookups.start();
     }

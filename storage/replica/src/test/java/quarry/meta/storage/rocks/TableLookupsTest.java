@@ -160,6 +160,19 @@ class TableLookupsTest {
   }
 
   @Test
+  void onlyTheKeysInRocksDbsBuffersAreLeftToIt() throws Exception {
+    writeTable(1000);
+    List<byte[]> buffered = keys(81_000).subList(1000, 81_000);
+    writer.write(buffered.stream().map(key -> new Row(key, key)).toList(), 0);
+
+    try (Views views = view()) {
+      keys(1000).forEach(views.ours::get);
+      assertThat(views.behind.asked).isLessThan(10);
+      assertThat(buffered).allMatch(key -> Arrays.equals(views.ours.get(key), key));
+    }
+  }
+
+  @Test
   void aDiscardedRangeIsEmptyBeforeAndAfterItsFlush() throws Exception {
     writeTable(100);
     writer.deleteRange(key(10), key(20));
@@ -276,8 +289,7 @@ class TableLookupsTest {
               public long forRows() {
                 return roomForRows;
               }
-            },
-            0);
+            });
     lookups.start();
     writer = new BatchWriter(db, opened.options(), lookups);
   }

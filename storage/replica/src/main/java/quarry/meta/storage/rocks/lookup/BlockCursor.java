@@ -30,6 +30,8 @@ final class BlockCursor {
 
   private static final int MAX_RESTARTS = (1 << 28) - 1;
 
+  private static final int STEPS_PER_TOUCH = 3;
+
   /** What a block's entries hold. A tag is a sequence number and a kind of row, after the key. */
   enum Layout {
     NAMES(false, 0),
@@ -58,6 +60,10 @@ final class BlockCursor {
   private long blockOffset;
   private long blockSize;
 
+  /** Keeps the compiler from dropping the loads of {@link #touchRestarts}. */
+  @SuppressWarnings("unused")
+  private int touched;
+
   /** Goes before the first entry of a block that has been checked and expanded. */
   void open(MemorySegment contents, Layout entries) throws IOException {
     block = contents;
@@ -73,8 +79,12 @@ final class BlockCursor {
   /** Goes to the first entry that is not before this key's newest version up to a sequence. */
   boolean seek(byte[] target, long sequence) {
     int low = 0;
+    int steps = 0;
     for (int high = restarts - 1; low < high; ) {
       int middle = (low + high + 1) >>> 1;
+      if (layout.isIndex && steps++ % STEPS_PER_TOUCH == 0) {
+        touchRestarts(low, high + 1 - low);
+      }
       restartAt(middle);
       if (next() && isBefore(target, sequence)) {
         low = middle;
@@ -153,6 +163,16 @@ final class BlockCursor {
   private void readHandle() {
     blockOffset = varint();
     blockSize = varint();
+  }
+
+  /** An index is seldom in the processor's cache. This fetches for the next few steps at once. */
+  private void touchRestarts(int first, int count) {
+    int sum = 0;
+    for (int i = 1; i < 1 << STEPS_PER_TOUCH; i++) {
+      restartAt(first + (int) (((long) i * count) >> STEPS_PER_TOUCH));
+      sum += block.get(JAVA_BYTE, at);
+    }
+    touched = sum;
   }
 
   private void restartAt(int restart) {

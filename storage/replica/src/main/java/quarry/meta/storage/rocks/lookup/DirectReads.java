@@ -18,8 +18,13 @@ import quarry.meta.listenerstore.io.ReadQueue;
 final class DirectReads implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DirectReads.class);
 
-  /** Each has 4 MiB of buffers, and is made only when all others are in use. */
-  private static final int MAX_QUEUES = 8;
+  /** Three pages hold any block whose last row is under 4 KiB. */
+  static final int MAX_BYTES = 3 * CachedFile.PAGE_BYTES;
+
+  /** One is made only when all others are in use. */
+  private static final int MAX_QUEUES = 32;
+
+  private static final long ROOM_PER_QUEUE = 16L * AioQueue.DEPTH * MAX_BYTES;
 
   /** A read that has ended waits this long at most for the others, to save a wake-up. */
   private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -42,7 +47,8 @@ final class DirectReads implements AutoCloseable {
 
                 @Override
                 public void submit() {}
-              });
+              },
+              MAX_BYTES);
     }
 
     void add(CachedFile file, long offset, int length, ReadQueue.Done done) {
@@ -80,7 +86,9 @@ final class DirectReads implements AutoCloseable {
 
   // Guarded by this.
   private final Deque<Queue> idle = new ArrayDeque<>();
-  private int unmade = MAX_QUEUES;
+  private int made;
+  private long mostQueues;
+  private boolean isRefused;
   private boolean closed;
 
   /**
@@ -96,17 +104,23 @@ final class DirectReads implements AutoCloseable {
     return isKnown;
   }
 
+  /** The buffers take a sixteenth of this at most, or of the heap, which bounds direct memory. */
+  synchronized void setRoom(long bytes) {
+    long room = Math.min(bytes, Runtime.getRuntime().maxMemory());
+    mostQueues = Math.min(MAX_QUEUES, room / ROOM_PER_QUEUE);
+  }
+
   /** Returns null if all are in use, or the system gives none. */
   synchronized @Nullable Queue borrow() {
-    if (!idle.isEmpty() || unmade == 0) {
+    if (!idle.isEmpty() || made >= mostQueues || isRefused || closed) {
       return idle.poll();
     }
     try {
-      unmade--;
+      made++;
       return new Queue();
     } catch (IOException e) {
       LOG.info("Some old records will be read with a thread each: {}", e.getMessage());
-      unmade = 0;
+      isRefused = true;
       return null;
     }
   }
@@ -123,7 +137,6 @@ final class DirectReads implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    unmade = 0;
     idle.forEach(Queue::close);
     idle.clear();
   }

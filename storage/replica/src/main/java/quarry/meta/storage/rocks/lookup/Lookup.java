@@ -25,10 +25,14 @@ final class Lookup {
   private final long hash;
   private final long sequence;
 
+  /** For each run, the next table that may have the key. A key's versions may span several. */
+  private final int[] places;
+
   private int run;
 
-  /** The table in {@link #run} that was searched last, or -1. A key's versions may span several. */
-  private int place = -1;
+  /** Keeps the compiler from dropping the loads of {@link #touchFilters}. */
+  @SuppressWarnings("unused")
+  private int touched;
 
   private State state = State.NEEDS_BLOCK;
   private @Nullable TableBlocks table;
@@ -42,6 +46,11 @@ final class Lookup {
     this.key = key;
     this.hash = hash;
     this.sequence = sequence;
+    places = new int[runs.length];
+    for (int i = 0; i < places.length; i++) {
+      places[i] = firstNotBefore(runs[i]);
+    }
+    touchFilters();
     try {
       state = advance(cursor);
     } catch (IOException | IndexOutOfBoundsException e) {
@@ -97,15 +106,25 @@ final class Lookup {
     }
   }
 
+  /** A dozen waits for memory then overlap. */
+  private void touchFilters() {
+    int sum = 0;
+    for (int i = 0; i < places.length; i++) {
+      TableIndex index = places[i] < runs[i].length ? runs[i][places[i]].index() : null;
+      sum += index == null ? 0 : index.touchFilter(hash);
+    }
+    touched = sum;
+  }
+
   private State advance(BlockCursor cursor) throws IOException {
-    for (; run < runs.length; run++, place = -1) {
+    for (; run < runs.length; run++) {
       Table[] tables = runs[run];
-      place = place < 0 ? firstNotBefore(tables) : place + 1;
-      for (; place < tables.length && !tables[place].beginsAfter(key); place++) {
-        if (tables[place].isNewerThan(sequence)) {
+      while (places[run] < tables.length && !tables[places[run]].beginsAfter(key)) {
+        Table next = tables[places[run]++];
+        if (next.isNewerThan(sequence)) {
           continue;
         }
-        TableIndex index = tables[place].index();
+        TableIndex index = next.index();
         if (index == null || index.mayDeleteByRange(key)) {
           return State.DECLINED;
         }

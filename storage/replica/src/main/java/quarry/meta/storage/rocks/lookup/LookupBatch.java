@@ -72,7 +72,7 @@ final class LookupBatch implements AutoCloseable {
     long skipped = lookup.offset() % PAGE_BYTES;
     long length = Math.ceilDiv(skipped + lookup.bytes(), PAGE_BYTES) * PAGE_BYTES;
     if (direct == null
-        || length > ReadQueue.MAX_BYTES
+        || length > DirectReads.MAX_BYTES
         || direct.isRepeat(lookup.file(), lookup.offset())) {
       return false;
     }

@@ -15,18 +15,15 @@ import quarry.meta.namespace.store.StoreView;
 record LookupView(TableLookups lookups, StoreView rocks, long sequence) implements StoreView {
   @Override
   public byte @Nullable [] get(byte[] key) {
-    TableSet tables = lookups.acquire();
-    if (tables != null) {
-      try (Scratch scratch = new Scratch()) {
-        Lookup lookup = lookups.begin(tables, key, sequence, scratch.cursor);
-        while (lookup != null && lookup.state() == Lookup.State.NEEDS_BLOCK) {
-          scratch.search(lookup, null);
+    try (TableLookups.Search search = lookups.search(sequence)) {
+      Lookup lookup = search == null ? null : search.begin(key);
+      if (search != null && lookup != null) {
+        while (lookup.state() == Lookup.State.NEEDS_BLOCK) {
+          search.scratch.search(lookup, null);
         }
-        if (lookup != null && lookup.state() == Lookup.State.ANSWERED) {
+        if (lookup.state() == Lookup.State.ANSWERED) {
           return lookup.value();
         }
-      } finally {
-        lookups.release(tables);
       }
     }
     return rocks.get(key);
@@ -58,15 +55,15 @@ record LookupView(TableLookups lookups, StoreView rocks, long sequence) implemen
 
   @Override
   public void getEach(List<byte[]> keys, RowReceiver receiver) {
-    TableSet tables = lookups.acquire();
-    if (tables == null) {
+    TableLookups.Search search = lookups.search(sequence);
+    if (search == null) {
       rocks.getEach(keys, receiver);
       return;
     }
-    try (Scratch scratch = new Scratch();
-        LookupBatch batch = new LookupBatch(receiver, scratch, lookups.directReads())) {
+    try (search;
+        LookupBatch batch = new LookupBatch(receiver, search.scratch, lookups.directReads())) {
       for (int place = 0; place < keys.size(); place++) {
-        Lookup lookup = lookups.begin(tables, keys.get(place), sequence, scratch.cursor);
+        Lookup lookup = search.begin(keys.get(place));
         if (lookup == null) {
           receiver.onDeclined(place);
         } else {
@@ -74,8 +71,6 @@ record LookupView(TableLookups lookups, StoreView rocks, long sequence) implemen
         }
       }
       batch.finish();
-    } finally {
-      lookups.release(tables);
     }
   }
 

@@ -107,9 +107,14 @@ final class TableIndex {
     return outline.deleted.contains(key);
   }
 
+  /** Reads a byte of what {@link #mayHave} will, and returns it. */
+  byte touchFilter(long hash) {
+    return filter.get(JAVA_BYTE, lineOf(hash));
+  }
+
   /** As FastLocalBloomImpl in RocksDB's bloom_impl.h, for a {@link RocksFunctions#filterHash}. */
   boolean mayHave(long hash) {
-    long line = (((hash & 0xffffffffL) * lines) >>> Integer.SIZE) * LINE_BYTES;
+    long line = lineOf(hash);
     int probe = (int) (hash >>> Integer.SIZE);
     for (int i = 0; i < probes; i++, probe *= PROBE_FACTOR) {
       int bit = probe >>> 23;
@@ -131,6 +136,10 @@ final class TableIndex {
     cursor.open(withoutTrailer(part(cursor.blockOffset(), cursor.blockBytes())), outline.layout);
     require(cursor.seek(key, sequence), "a part of the index ends too soon");
     return true;
+  }
+
+  private long lineOf(long hash) {
+    return (((hash & 0xffffffffL) * lines) >>> Integer.SIZE) * LINE_BYTES;
   }
 
   private MemorySegment part(long offset, long bytes) {

@@ -44,9 +44,37 @@ public final class TableLookups implements AutoCloseable {
     long forRows() throws RocksDBException;
   }
 
+  /** One thread's hold on the tables, for lookups at one sequence number. */
+  final class Search implements AutoCloseable {
+    final Scratch scratch = new Scratch();
+    private final TableSet tables;
+    private final UnflushedKeys keys;
+    private final long sequence;
+
+    private Search(TableSet tables, UnflushedKeys keys, long sequence) {
+      this.tables = tables;
+      this.keys = keys;
+      this.sequence = sequence;
+    }
+
+    /** Returns null if the key's row may be in no table yet. */
+    @Nullable Lookup begin(byte[] key) {
+      long hash = RocksFunctions.filterHash(key);
+      boolean mayBeNewer =
+          sequence > tables.flushed
+              && (keys.mayBeAfter(hash, tables.flushed) || discarded.contains(key));
+      return mayBeNewer ? null : new Lookup(tables, key, hash, sequence, scratch.cursor);
+    }
+
+    @Override
+    public void close() {
+      scratch.close();
+      release(tables);
+    }
+  }
+
   private final RocksDB db;
   private final Room room;
-  private final UnflushedKeys unflushed;
   private final DirectReads direct = new DirectReads();
   private final ScheduledExecutorService follower =
       new ScheduledThreadPoolExecutor(
@@ -55,6 +83,7 @@ public final class TableLookups implements AutoCloseable {
   /** Null while RocksDB must answer everything. Written under this. */
   private volatile @Nullable TableSet published;
 
+  private volatile UnflushedKeys unflushed = UnflushedKeys.NONE;
   private volatile KeyHull discarded = KeyHull.EMPTY;
   private volatile boolean exceedsMemory;
   private volatile boolean isOn;
@@ -66,13 +95,9 @@ public final class TableLookups implements AutoCloseable {
   /** RocksDB's count of its changes, as last followed. */
   private volatile long followed = -1;
 
-  /**
-   * @param bufferBytes the size of RocksDB's write buffers
-   */
-  public TableLookups(RocksDB db, Room room, long bufferBytes) {
+  public TableLookups(RocksDB db, Room room) {
     this.db = db;
     this.room = room;
-    this.unflushed = new UnflushedKeys(bufferBytes);
   }
 
   /** Call it before the first write. Tables are loaded in the background. */
@@ -93,8 +118,9 @@ public final class TableLookups implements AutoCloseable {
   /** On the writing thread, once the rows are in RocksDB's write buffer. */
   public void onInserted(List<Row> rows) {
     if (isOn) {
-      long sequence = db.getLatestSequenceNumber();
-      rows.forEach(row -> unflushed.add(RocksFunctions.filterHash(row.key()), sequence));
+      TableSet tables = published;
+      long flushed = tables == null ? -1 : tables.flushed;
+      unflushed = unflushed.with(rows, db.getLatestSequenceNumber(), flushed);
     }
   }
 
@@ -122,16 +148,18 @@ public final class TableLookups implements AutoCloseable {
     direct.close();
   }
 
-  /** The caller must {@link #release} the result. */
-  @Nullable TableSet acquire() {
+  /** Returns null while RocksDB must answer everything. */
+  @Nullable Search search(long sequence) {
+    // In this order, since keys are forgotten once the published tables have them.
+    UnflushedKeys keys = unflushed;
     TableSet tables = published;
     while (tables != null && !tables.retain()) {
       tables = published;
     }
-    return tables;
+    return tables == null ? null : new Search(tables, keys, sequence);
   }
 
-  void release(TableSet tables) {
+  private void release(TableSet tables) {
     if (tables.release()) {
       try {
         follower.execute(tables::free);
@@ -139,15 +167,6 @@ public final class TableLookups implements AutoCloseable {
         tables.free();
       }
     }
-  }
-
-  /** Returns null if the key's row at this sequence may be in no table yet. */
-  @Nullable Lookup begin(TableSet tables, byte[] key, long sequence, BlockCursor cursor) {
-    long hash = RocksFunctions.filterHash(key);
-    boolean mayBeNewer =
-        sequence > tables.flushed
-            && (unflushed.mayBeAfter(hash, tables.flushed) || discarded.contains(key));
-    return mayBeNewer ? null : new Lookup(tables, key, hash, sequence, cursor);
   }
 
   /** Null while the page cache has room for every block, so that each is read only once. */
@@ -180,7 +199,9 @@ public final class TableLookups implements AutoCloseable {
             left -= table.heldBytes();
           }
         }
-        exceedsMemory = tables.bytes > room.forRows() - tables.heldBytes();
+        long forRows = room.forRows() - tables.heldBytes();
+        direct.setRoom(forRows);
+        exceedsMemory = tables.bytes > forRows;
       } finally {
         publishUnlessOutdated(tables);
       }

@@ -48,7 +48,7 @@ final class TableSet {
     boolean isAllFlushed =
         db.getLongProperty("rocksdb.num-entries-active-mem-table") == 0
             && db.getLongProperty("rocksdb.num-immutable-mem-table") == 0;
-    long newest = isAllFlushed ? latest : flushed;
+    long newest = isAllFlushed ? Math.max(latest, flushed) : flushed;
 
     Map<String, Table> known = tables.stream().collect(Collectors.toMap(Table::name, t -> t));
     List<List<Table>> listed = new ArrayList<>();
