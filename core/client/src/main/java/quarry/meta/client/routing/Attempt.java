@@ -9,6 +9,9 @@ final class Attempt {
   final Link link;
   final long sentAt;
 
+  /** {@link ReadWindow#answers} of its node at that time. */
+  int answersBefore;
+
   /** Whether its slowness has caused a further attempt. */
   boolean hedged;
 

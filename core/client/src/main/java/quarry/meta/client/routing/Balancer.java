@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the node for a read: of a few from a bounded subset of the listeners, the one likely to
  * answer soonest, in the client's own zone if it can. The subset is in a random order, and only as
- * much of it is dialled as {@link ReadSpread} says. Followers serve only while no listener can, and
- * the leader only while no follower can. A node that is overloaded still counts as one that can, so
- * an overload stays where it is. The exception is a {@link ListenerShortage}, in which followers
- * take the reads that listeners would keep waiting.
+ * much of it is dialled as {@link ReadSpread} says. Followers stand in while no listener can serve,
+ * and the leader only while no follower can. A node that is overloaded still counts as one that
+ * can. Followers also {@linkplain #relieve relieve} listeners that are behind, but only of as many
+ * reads as they answer promptly.
  */
 final class Balancer {
   /** Reads that arrive together stay on one connection, to share a system call, up to this many. */
@@ -28,7 +28,7 @@ final class Balancer {
    * A voter that stands in for listeners owes no more, since commits need it, unless it is a
    * follower and answers more promptly.
    */
-  private static final int MAX_OWED_BY_STAND_IN = 64;
+  private static final int MAX_OWED_BY_STAND_IN = BURST;
 
   /**
    * Comparing all would crowd reads onto so few nodes that each one's hiccups showed in the p99.
@@ -56,14 +56,18 @@ final class Balancer {
   private final Hedging hedging;
   private final RandomGenerator random;
   private final ReadSpread spread;
-  private final ListenerShortage shortage;
   private final List<Remote> subset = new ArrayList<>();
+
+  /** Listeners that have all died are in no directory. */
+  private boolean hasHadListeners;
 
   private long answersSeen;
   private long updatedAt;
   private @Nullable Link burstLink;
   private int burstLeft;
   private long burstAt;
+  private @Nullable Link reliefLink;
+  private long reliefAt;
 
   Balancer(
       RoutingOptions options,
@@ -78,7 +82,7 @@ final class Balancer {
     this.hedging = hedging;
     this.random = random;
     this.spread = new ReadSpread(now);
-    this.shortage = new ListenerShortage(now);
+    this.reliefAt = now - BURST_NANOS;
     this.updatedAt = now;
     options.readNodes().forEach(address -> subset.add(remotes.get(address, now)));
   }
@@ -100,12 +104,6 @@ final class Balancer {
         && discovery.topology().voters().contains(node.address);
   }
 
-  void poll(long now) {
-    if (answersSeen > 0) {
-      shortage.count(subset, now);
-    }
-  }
-
   /** The listeners that reads go to. */
   List<Remote> serving() {
     return subset.stream()
@@ -115,15 +113,21 @@ final class Balancer {
         .toList();
   }
 
-  /** Whether reads may only be waiting for a new connection, or for a node that is overloaded. */
+  /** Whether reads may only be waiting for a new connection, a window to grow, or an overload. */
   boolean mayBeAnsweredSoon(long now) {
     return remotes.all().stream()
         .filter(Remote::isForCalls)
-        .anyMatch(
-            node ->
-                node.mayOnlyBeLate()
-                    || node.isStarting()
-                    || (node.window.isEasingIn() && !hasRoom(node) && canServe(node, now)));
+        .anyMatch(node -> node.mayOnlyBeLate() || node.isStarting() || isEasingIn(node, now));
+  }
+
+  private static boolean isEasingIn(Remote node, long now) {
+    return isFull(node, now)
+        && (node.window.isUntried()
+            || (!node.window.isLate() && node.stallNanos(now) < ReadWindow.PROMPT_NANOS));
+  }
+
+  private static boolean isFull(Remote node, long now) {
+    return !node.hasRoom() && canServe(node, now);
   }
 
   /** Returns null if the read must wait. */
@@ -134,14 +138,88 @@ final class Balancer {
         || now - burstAt > BURST_NANOS
         || !link.isOpen()
         || link.isFull()
+        || !hasRoom(link.remote)
         || !canServe(link.remote, now)) {
       link = choose(node -> true, null, now);
       burstLink = link;
       burstAt = now;
-      // A node that has been slow is tried with one read, or trials alone would set the p99.
-      burstLeft = link != null && isSlow(link.remote) ? 0 : BURST - 1;
+      burstLeft = link == null ? 0 : burstFor(link.remote, now) - 1;
     }
     return link;
+  }
+
+  /** A node that has been slow is tried with one read, or trials alone would set the p99. */
+  private int burstFor(Remote node, long now) {
+    int prompt = Math.max(ReadWindow.TRIAL_READS, node.window.promptSize() - node.owedReads());
+    return isSlow(node) ? 1 : node.window.isOnTrial(now) ? Math.min(BURST, prompt) : BURST;
+  }
+
+  /**
+   * Has the last word on where a read goes. It stays with its first choice if that keeps up.
+   * Otherwise it goes to a node that would answer promptly, or else joins its first choice's queue.
+   * Returns null if it must wait.
+   *
+   * @param first the owner of its key, or else what {@link #pick} returned
+   */
+  @Nullable Link relieve(Call read, @Nullable Link first, boolean isOwner, long now) {
+    if (first == null) {
+      return hasWaited(read, now) && areListenersFull(now) ? relief(read, false, now) : null;
+    }
+    Remote node = first.remote;
+    boolean isShut = isOwner && (first.isFull() || node.isBackingOff(now) || !node.hasRoom());
+    boolean needsRelief =
+        isOwner
+            ? isShut || node.isBehind(now) || hedging.isStalled(node, now)
+            : node.isBehind(now) && uses(node);
+    Link other = needsRelief ? relief(read, isOwner, now) : null;
+    return other != null || isShut ? other : first;
+  }
+
+  private boolean areListenersFull(long now) {
+    return subset.stream()
+        .anyMatch(node -> node.isBusy(now) || (isFull(node, now) && !isEasingIn(node, now)));
+  }
+
+  /**
+   * A listener needs its disk for another's keys. That takes it several times as long, and pushes
+   * its own out of memory, so such reads would spread an overload through the fleet.
+   */
+  private @Nullable Link relief(Call read, boolean hasOwner, long now) {
+    Predicate<Remote> able = node -> canRelieve(node, read, hasOwner, now);
+    Link link = reliefLink;
+    if (now - reliefAt >= BURST_NANOS
+        || (link != null && (!link.isOpen() || link.isFull() || !able.test(link.remote)))) {
+      followDirectory(now);
+      List<Remote> followers = options.readNodes().isEmpty() ? followers(now) : List.of();
+      Remote node = bestToRelieve(hasOwner ? followers : subset, able, now);
+      if (node == null) {
+        node = bestToRelieve(hasOwner ? subset : followers, able, now);
+      }
+      link = node == null ? null : node.nextLink();
+      reliefLink = link == null || link.isFull() ? null : link;
+      reliefAt = now;
+    }
+    return reliefLink;
+  }
+
+  private @Nullable Remote bestToRelieve(List<Remote> nodes, Predicate<Remote> able, long now) {
+    return bestOf(dialled(nodes, node -> true, now).stream().filter(able).toList(), null, now);
+  }
+
+  /**
+   * A listener that is late takes only its own keys. A follower takes a backlog as it would if it
+   * stood in, or clients that know of no listener would crowd this one out.
+   */
+  private boolean canRelieve(Remote node, Call read, boolean hasOwner, long now) {
+    boolean hasRoom =
+        node.hasPromptRoom()
+            ? !(hasOwner && node.window.isLate() && uses(node))
+            : hasWaited(read, now) && !node.window.isUntried() && !uses(node) && hasRoom(node);
+    return hasRoom && canServe(node, now) && !hedging.isStalled(node, now);
+  }
+
+  private static boolean hasWaited(Call read, long now) {
+    return read.waitedNanos(now) > ReadWindow.PROMPT_NANOS;
   }
 
   /** For a read that these nodes can never answer. */
@@ -184,7 +262,16 @@ final class Balancer {
    */
   boolean isOverloaded(long now) {
     List<Remote> serving = subset.isEmpty() ? remotes.all() : subset;
-    return !shortage.areReturning(now) && serving.stream().anyMatch(node -> node.isBusy(now));
+    return serving.stream().anyMatch(node -> node.isBusy(now))
+        || remotes.all().stream().anyMatch(node -> isBusyStandIn(node, now));
+  }
+
+  /** Its window is kept too small for it ever to count as busy. */
+  private boolean isBusyStandIn(Remote node, long now) {
+    return node.owedReads() >= mostOwedBy(node) / 2
+        && node.owedReads() >= MAX_OWED_BY_STAND_IN / 2
+        && !uses(node)
+        && !hedging.isStalled(node, now);
   }
 
   /** Why a read may have found no node. */
@@ -192,21 +279,21 @@ final class Balancer {
     return subset.isEmpty() ? discovery.problem() : subset.get(0).problem();
   }
 
-  private @Nullable Link choose(Predicate<Remote> fit, @Nullable Remote avoid, long now) {
+  private void followDirectory(long now) {
     if (options.readNodes().isEmpty() && answersSeen != discovery.answers()) {
       answersSeen = discovery.answers();
       updateSubset(now);
     }
+  }
+
+  private @Nullable Link choose(Predicate<Remote> fit, @Nullable Remote avoid, long now) {
+    followDirectory(now);
     List<Remote> near = dialled(subset, fit.and(node -> node.isNear), now);
     Remote best = bestOf(near, avoid, now);
     if (best == null && !near.isEmpty() && near.stream().allMatch(Remote::isStarting)) {
       return null;
     } else if (best == null || hedging.isStalled(best, now) || !hasRoom(best)) {
       best = bestOf(candidates(fit, now), avoid, now);
-      if (shortage.isShort(now) && (best == null || best.owedReads() >= best.window.promptSize())) {
-        Remote follower = bestOf(dialled(followers(now), fit, now), avoid, now);
-        best = follower != null && hasRoom(follower) ? follower : best;
-      }
     }
     return best != null && hasRoom(best) ? best.nextLink() : null;
   }
@@ -257,12 +344,18 @@ final class Balancer {
   }
 
   private boolean hasRoom(Remote node) {
+    // Nearly always, and without a search of the subset.
+    return node.owedReads() < Math.min(node.window.size(), MAX_OWED_BY_STAND_IN)
+        || node.owedReads() < mostOwedBy(node);
+  }
+
+  private int mostOwedBy(Remote node) {
     int most = node.window.size();
-    if (!subset.isEmpty() && !uses(node)) {
+    if (hasHadListeners && !uses(node)) {
       int prompt = node.address.equals(discovery.leader()) ? 0 : node.window.promptSize();
       most = Math.min(most, Math.max(MAX_OWED_BY_STAND_IN, prompt));
     }
-    return node.owedReads() < most;
+    return most;
   }
 
   /** Nodes are dialled a few at a time, so in a partition there would long be one more to await. */
@@ -296,7 +389,7 @@ final class Balancer {
         stalled = stalled == null || node.load() < stalled.load() ? node : stalled;
       } else {
         best = best == null || cost(node, now) < cost(best, now) ? node : best;
-        toCompare -= isSlow(node) ? 0 : 1;
+        toCompare -= isSlow(node) || !node.hasRoom() ? 0 : 1;
       }
     }
     return best != null ? best : stalled;
@@ -308,9 +401,12 @@ final class Balancer {
 
   /** In proportion to how long a read would take. Nothing, for a node that is due to be tried. */
   private long cost(Remote node, long now) {
-    return node.load() == 0 && node.latency.isStale(now)
-        ? 0
-        : node.latency.meanNanosOr(hedging.meanNanos()) * (OWED_TO_DOUBLE + node.load());
+    if (node.load() == 0 && node.latency.isStale(now)) {
+      return 0;
+    } else if (!node.hasRoom()) {
+      return Long.MAX_VALUE;
+    }
+    return node.latency.meanNanosOr(hedging.meanNanos()) * (OWED_TO_DOUBLE + node.load());
   }
 
   private void updateSubset(long now) {
@@ -342,6 +438,7 @@ final class Balancer {
       offered.remove(address);
       Remote added = remotes.get(address, now);
       added.isNear = isNear(address);
+      hasHadListeners = true;
       subset.add(random.nextInt(subset.size() + 1), added);
     }
   }

@@ -164,6 +164,10 @@ public abstract class Call {
     return waitNanos + Math.max(MIN_PATIENCE_NANOS, (timeoutNanos - waitNanos) / 4);
   }
 
+  final long waitedNanos(long now) {
+    return now - (deadline - timeoutNanos);
+  }
+
   /** Whether it is a write that has happened, or still could, for all that is known. */
   final boolean mayHappen() {
     return !isRead() && (inDoubt || liveAttempts > 0);

@@ -108,7 +108,6 @@ public final class Dispatcher {
     router.session.dropSettled();
     router.session.closeRetired(router::linkToLeader);
     remotes.closeIdle(router.balancer, now);
-    router.balancer.poll(now);
     router.shed().forEach(call -> call.finish(SHED, ""));
     advance();
     Remote leader = router.leader();
@@ -347,7 +346,8 @@ public final class Dispatcher {
     if (reply.getError() == ErrorCode.NOT_LEADER) {
       router.discovery.redirect(remote.address, reply);
     }
-    if (reply.getCause() == Cause.OVERLOADED && call.isRead()) {
+    boolean isOverload = reply.getCause() == Cause.OVERLOADED && call.isRead();
+    if (isOverload) {
       remote.window.onBusy(now);
     } else {
       call.onFailedAt(remote);
@@ -363,7 +363,7 @@ public final class Dispatcher {
     if (call.isRead() && reply.getMessage().equals(Replies.INDEX_AHEAD.getMessage())) {
       router.setAside(call);
     } else {
-      remote.onRefused(reasonIn(reply), now);
+      remote.onRefused(reasonIn(reply), isOverload ? hedging.overloadPauseNanos() : 0, now);
     }
     retry(call, describe(remote, reply));
   }
@@ -416,7 +416,7 @@ public final class Dispatcher {
       foreign.remove(link.remote.address);
       router.seeds.onGreeting(link.historyId());
       link.heard(now);
-      link.remote.onOpen(link.sinceProbeNanos(now), now);
+      link.remote.onOpen(link.sinceProbeNanos(now), hedging.areReadsAnswered(now), now);
       link.remote.expect(router.discovery, now);
       advance();
     }

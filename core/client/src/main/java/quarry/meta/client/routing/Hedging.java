@@ -31,6 +31,8 @@ final class Hedging {
   private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  private static final long MAX_OVERLOAD_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   /** Some twenty times what it costs to look at an attempt. */
   private static final long SEARCH_GAP_NANOS_PER_ATTEMPT = 500;
 
@@ -44,6 +46,7 @@ final class Hedging {
   private long gapNanos = MAX_GAP_NANOS;
   private long searchedAt;
   private long answeredAt;
+  private boolean hasAnswers;
 
   Hedging(boolean enabled, RetryBudget budget, long now) {
     this.enabled = enabled;
@@ -59,7 +62,21 @@ final class Hedging {
     meanNanos += error / Math.max(FEWEST_SAMPLES, Math.min(MOST_SAMPLES, samples));
     gapNanos += (Math.min(now - answeredAt, MAX_GAP_NANOS) - gapNanos) / 4;
     answeredAt = now;
+    hasAnswers = true;
     deviationNanos += (Math.abs(error) - deviationNanos) >> DEVIATION_SHIFT;
+  }
+
+  /** Whether some node has just answered a read. */
+  boolean areReadsAnswered(long now) {
+    return gapNanos < BUSY_GAP_NANOS && now - answeredAt < BUSY_GAP_NANOS;
+  }
+
+  /**
+   * How long to leave an overloaded node alone: about the time between this client's answers. A
+   * crowd of small clients then retries no faster than it reads.
+   */
+  long overloadPauseNanos() {
+    return hasAnswers ? Math.min(gapNanos, MAX_OVERLOAD_PAUSE_NANOS) : 0;
   }
 
   /** Over all nodes. */

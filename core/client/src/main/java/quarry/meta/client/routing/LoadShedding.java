@@ -9,7 +9,8 @@ import java.util.List;
 /**
  * Decides when waiting reads are refused before their deadline. A burst, a deep pipeline and the
  * backlog of a failover are all worked off in time, and are left alone. Only reads that go on
- * arriving faster than busy nodes answer can never all be served.
+ * arriving faster than busy nodes answer can never all be served. The smaller that excess is, the
+ * longer it is borne, since nodes that restart are back before its reads run out of time.
  */
 final class LoadShedding {
   private static final long SAMPLE_NANOS = MILLISECONDS.toNanos(250);
@@ -20,7 +21,7 @@ final class LoadShedding {
    */
   private static final int SAMPLES = 4;
 
-  /** The wait at which it begins. */
+  /** The least wait at which it begins. */
   private static final long BEGIN_WAIT_NANOS = MILLISECONDS.toNanos(1000);
 
   /** The wait that it allows: enough to keep the nodes fed. */
@@ -29,6 +30,8 @@ final class LoadShedding {
   private long sampledAt;
   private int sampledLength;
   private int growingSamples;
+  private long growingSince;
+  private long waitBeforeGrowth;
   private boolean turnedAway;
   private boolean hasShed;
   private boolean hasEmptied;
@@ -36,6 +39,7 @@ final class LoadShedding {
 
   LoadShedding(long now) {
     this.sampledAt = now;
+    this.growingSince = now;
   }
 
   /** The host has refused a call, so the queue would have grown if it could. */
@@ -64,7 +68,14 @@ final class LoadShedding {
   private void sample(ArrayDeque<Call> reads, boolean nodesAreBusy, long now) {
     boolean grew = nodesAreBusy && (turnedAway || reads.size() > sampledLength);
     growingSamples = grew ? growingSamples + 1 : 0;
-    boolean begins = growingSamples >= SAMPLES && waitOfOldest(reads, now) > BEGIN_WAIT_NANOS;
+    if (!grew) {
+      growingSince = now;
+      waitBeforeGrowth = waitOfOldest(reads, now);
+    }
+    boolean begins =
+        growingSamples >= SAMPLES
+            && waitOfOldest(reads, now) > BEGIN_WAIT_NANOS
+            && (turnedAway || willRunOut(reads.getFirst(), now));
     samplesLeft = begins || (hasShed && !hasEmptied) ? SAMPLES : Math.max(0, samplesLeft - 1);
     hasShed = false;
     hasEmptied = false;
@@ -73,8 +84,15 @@ final class LoadShedding {
     turnedAway = false;
   }
 
+  /** Whether, one timeout from now, reads would spend most of their time in the queue. */
+  private boolean willRunOut(Call oldest, long now) {
+    double waited = (double) oldest.waitedNanos(now);
+    double growth = (waited - waitBeforeGrowth) / (now - growingSince);
+    return waited / oldest.timeoutNanos + growth > 0.75;
+  }
+
   private static long waitOfOldest(ArrayDeque<Call> reads, long now) {
     Call oldest = reads.peekFirst();
-    return oldest == null ? 0 : now - (oldest.deadline - oldest.timeoutNanos);
+    return oldest == null ? 0 : oldest.waitedNanos(now);
   }
 }

@@ -14,7 +14,8 @@ import quarry.meta.protocol.wire.OwnerGroup;
 /**
  * The one listener that this client uses in each group of owners, and whether it is well. Another
  * listener would need its disk for the read, so an owner is passed over only if it is clearly
- * worse.
+ * worse, and only while the others have the time. When several owners are late, each keeps its
+ * ranges, and the {@link Balancer} finds room for what it cannot take.
  */
 final class OwnerLinks {
   /** Reads that arrive together stay on one of a node's connections, to share a packet. */
@@ -33,6 +34,12 @@ final class OwnerLinks {
 
   /** A slow owner is tried with too few of its reads to set the p99. */
   private static final int READS_PER_TRIAL = 256;
+
+  /** The fleet is crowded if several owners are late, and more than one in this many. */
+  private static final int LATE_ONE_IN = 8;
+
+  /** Owners that have been relieved are prompt only for that reason at first. */
+  private static final long CROWDED_NANOS = SECONDS.toNanos(2);
 
   private static final class Member {
     final long groupSeed;
@@ -57,6 +64,8 @@ final class OwnerLinks {
   private long comparedAt;
   private long slowNanos;
   private int maxOwedReads;
+  private boolean isCrowded;
+  private long crowdedAt;
 
   OwnerLinks(int connectionsPerNode, Remotes remotes, Hedging hedging, RandomGenerator random) {
     this.connectionsPerNode = connectionsPerNode;
@@ -91,7 +100,8 @@ final class OwnerLinks {
 
   /**
    * Goes through the groups in an order, from a position in it. Returns null if none is well, or
-   * the first that may be has no connection yet.
+   * the first that may be has no connection yet. In a crowded fleet, an owner that only has too
+   * much to do counts as well, except for a hedge.
    */
   @Nullable Link firstWell(int[] order, int from, @Nullable Remote avoid, long now) {
     if (now - comparedAt >= COMPARE_GAP_NANOS) {
@@ -103,6 +113,8 @@ final class OwnerLinks {
       node.connect(connectionsPerNode, now);
       if (node.isStarting()) {
         return null;
+      } else if (isCrowded && avoid == null && isOnlyLoaded(node, now)) {
+        return linkTo(member, node, now);
       }
       Link link =
           node.equals(avoid) || !isWell(member, node, now) ? null : linkTo(member, node, now);
@@ -118,10 +130,15 @@ final class OwnerLinks {
     return node != null && node.isUnfit(now);
   }
 
+  private static boolean isOnlyLoaded(Remote node, long now) {
+    return !node.isGone() && !node.isHung(now) && (node.isBusy(now) || !node.isBackingOff(now));
+  }
+
   private boolean isWell(Member member, Remote node, long now) {
     return !node.isUnfit(now)
         && !hedging.isStalled(node, now)
-        && node.owedReads() < Math.min(maxOwedReads, node.window.size())
+        && node.owedReads() < maxOwedReads
+        && !node.isBehind(now)
         && (!node.latency.isStillAbove(slowNanos) || isDueForTrial(member, node, now));
   }
 
@@ -146,12 +163,14 @@ final class OwnerLinks {
     long[] latencies = new long[members.size()];
     int timed = 0;
     int owed = 0;
+    int late = 0;
     for (Member member : members) {
       Remote node = remotes.find(member.address);
       if (node != null) {
         owed += node.owedReads();
         if (!node.latency.isStale(now)) {
           latencies[timed++] = node.latency.meanNanosOr(0);
+          late += node.window.isLate() ? 1 : 0;
         }
       }
     }
@@ -159,5 +178,8 @@ final class OwnerLinks {
     long usual = timed == 0 ? hedging.meanNanos() : latencies[(timed - 1) / 4];
     slowNanos = Math.min(2 * usual + SLACK_NANOS, hedging.slowNodeNanos());
     maxOwedReads = 2 * owed / members.size() + SLACK_READS;
+    boolean areManyLate = late > Math.max(1, members.size() / LATE_ONE_IN);
+    crowdedAt = areManyLate ? now : crowdedAt;
+    isCrowded = areManyLate || (isCrowded && now - crowdedAt < CROWDED_NANOS);
   }
 }

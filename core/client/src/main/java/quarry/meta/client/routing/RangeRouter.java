@@ -114,7 +114,7 @@ final class RangeRouter {
   }
 
   /**
-   * Returns a connection with room to the range's owner, or to the next in its order that is well.
+   * Returns a connection to the range's owner, or to the next in its order that is well.
    *
    * @param avoid a node that already has the read
    */

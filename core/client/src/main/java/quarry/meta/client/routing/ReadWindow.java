@@ -5,9 +5,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import quarry.meta.protocol.Limits;
 
 /**
- * How many reads one node may owe, and whether it has all the work that it can do. A backlog then
- * waits in the client, for whichever node is free first, and can be refused there at no cost to the
- * node.
+ * How many reads one node may owe: as many as it has shown that it answers in a given time. A
+ * backlog then waits in the client, for whichever node is free first, and can be refused there at
+ * no cost to the node. See journal/reads-under-overload.md.
+ *
+ * <p>Each answer shows a rate: the answers that came while it was owed, over the time that it took.
+ * Quick stats that overtake slow lists therefore cannot hide those.
  */
 final class ReadWindow {
   /** Leaves room for writes and pings, before the node stops reading. */
@@ -16,67 +19,109 @@ final class ReadWindow {
   /** A thousand clients at this many still give a listener under half a second of work. */
   private static final int MIN_READS = 32;
 
-  /** Answers slower than this halve the window in one round trip, and quick ones double it. */
-  private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
-
-  /** A prompt answer has queued no longer. Well short of the wait at which a node refuses reads. */
-  private static final long PROMPT_NANOS = MILLISECONDS.toNanos(50);
-
-  /** As long as a node's lag limit, since an overloaded node may fall silent or behind. */
-  private static final long BUSY_NANOS = MILLISECONDS.toNanos(2000);
+  /**
+   * Allowed beyond what a node has shown, so that it can show more. Clients that share a full node
+   * thereby tend to equal shares.
+   */
+  static final int TRIAL_READS = 8;
 
   /** One burst, which leaves as a whole. */
   private static final int FIRST_READS = 128;
 
-  private double size = MAX_READS;
-  private double promptSize = 1;
+  /** The most work that a node is given. A node that is this slow without load is throttled too. */
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
 
-  /** Bounds the window after a new connection, and doubles in each round trip. */
-  private int easing = MAX_READS;
+  /** A prompt answer has queued no longer. Well short of the wait at which a node refuses reads. */
+  static final long PROMPT_NANOS = MILLISECONDS.toNanos(50);
 
+  /** As long as a node's lag limit, since an overloaded node may fall silent or behind. */
+  private static final long BUSY_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** Few, since the last answer of a packet shows the most. */
+  private static final int SAMPLES = 16;
+
+  private int answers;
+  private int samples;
+  private double meanAnswers;
+  private double meanNanos;
+
+  private int size = TRIAL_READS;
+  private int promptSize = TRIAL_READS;
+  private boolean isLate;
+
+  private boolean wasLate;
+  private long lateAt;
   private boolean wasBusy;
   private long busyAt;
 
   int size() {
-    return Math.min(easing, (int) size);
+    return size;
   }
 
-  /** How many reads it may owe and still answer promptly. At least one, which tries it again. */
+  /** How many reads it may owe and still answer promptly. */
   int promptSize() {
-    return Math.min(size(), (int) promptSize);
+    return promptSize;
   }
 
-  /** A node that has just started is slow, and its answers show how much more it can take. */
-  void onConnected() {
-    easing = FIRST_READS;
-    promptSize = 1;
+  /** Whether its latest answers were not prompt. */
+  boolean isLate() {
+    return isLate;
   }
 
-  boolean isEasingIn() {
-    return easing < (int) size;
+  /** Whether it is new or has lately been late, and so may be prompt only for lack of reads. */
+  boolean isOnTrial(long now) {
+    return wasLate && (isLate || now - lateAt < BUSY_NANOS);
+  }
+
+  boolean isUntried() {
+    return samples == 0;
+  }
+
+  /** Counts its answers, and may wrap around. */
+  int answers() {
+    return answers;
   }
 
   /**
+   * The node may have just started, and be far slower than it was.
+   *
+   * @param areOthersAnswering whether the reads need not wait for this node to prove itself
+   */
+  void onConnected(boolean areOthersAnswering, long now) {
+    samples = 0;
+    size = areOthersAnswering ? TRIAL_READS : FIRST_READS;
+    promptSize = TRIAL_READS;
+    isLate = false;
+    wasLate = areOthersAnswering;
+    lateAt = now;
+  }
+
+  /**
+   * @param answersBefore {@link #answers} when the read was sent
    * @param roundTripNanos the part of the latency that an idle node would have too
    * @param owed how many other reads the node still owes
    */
-  void onAnswered(long latencyNanos, long roundTripNanos, int owed, long now) {
-    if (latencyNanos <= SLOW_NANOS) {
-      easing = Math.min(MAX_READS, easing + 1);
-    } else if (isEasingIn()) {
-      size = easing;
+  void onAnswered(long latencyNanos, int answersBefore, long roundTripNanos, int owed, long now) {
+    answers++;
+    samples = Math.min(SAMPLES, samples + 1);
+    meanAnswers += (answers - answersBefore - meanAnswers) / samples;
+    meanNanos += (Math.max(1, latencyNanos) - meanNanos) / samples;
+    double perNano = meanAnswers / meanNanos;
+    long promptNanos = PROMPT_NANOS + roundTripNanos;
+    int shown =
+        Math.max(MIN_READS, Math.min(MAX_READS, TRIAL_READS + (int) (perNano * SLOW_NANOS)));
+    // A node that was asked for less has not shown that it can do only that.
+    size = meanNanos > SLOW_NANOS ? shown : Math.max(size, shown);
+    promptSize = Math.min(size, TRIAL_READS + (int) (perNano * promptNanos));
+    isLate = meanNanos > promptNanos;
+    if (isLate) {
+      wasLate = true;
+      lateAt = now;
     }
-    if (owed >= size * 3 / 4) {
+    // The first answers of a packet show little, while nearly all of its reads are still owed.
+    if (owed >= size * 3 / 4 && (isLate || size == MAX_READS)) {
       onBusy(now);
     }
-    // Doubling right up to the limit would overshoot it twofold, again and again.
-    double step = latencyNanos > SLOW_NANOS ? -0.5 : latencyNanos > SLOW_NANOS / 2 ? 0.125 : 1;
-    size = Math.max(MIN_READS, Math.min(MAX_READS, size + step));
-    // A node earns room only for about what it has shown that it can do.
-    promptSize =
-        latencyNanos - roundTripNanos > PROMPT_NANOS
-            ? Math.max(1, promptSize - 0.5)
-            : promptSize + (promptSize <= 2 * (owed + 1) ? 1 : 0);
   }
 
   void onBusy(long now) {

@@ -128,10 +128,19 @@ final class Router {
       }
     } else if (suitsAnyNode(call)) {
       if (!reads.isEmpty() || !trySend(call)) {
-        reads.add(call);
+        enqueue(call);
       }
     } else if (!trySend(call)) {
       others.add(call);
+    }
+  }
+
+  /** A read that a node has failed has waited its turn once. */
+  private void enqueue(Call read) {
+    if (read.lastProblem == null) {
+      reads.addLast(read);
+    } else {
+      reads.addFirst(read);
     }
   }
 
@@ -243,6 +252,7 @@ final class Router {
       call.request = call.request.toBuilder().setDecideBy(leaderClock.boundFor(call)).build();
     }
     Attempt attempt = inFlight.add(call, link, now);
+    attempt.answersBefore = link.remote.window.answers();
     link.send(attempt);
     return attempt;
   }
@@ -426,8 +436,10 @@ final class Router {
       call.routed = false;
       return untried;
     }
-    call.routed = owner != null;
-    return owner != null ? owner : balancer.pick(now);
+    Link link =
+        balancer.relieve(call, owner != null ? owner : balancer.pick(now), owner != null, now);
+    call.routed = owner != null && owner.equals(link);
+    return link;
   }
 
   private @Nullable Link linkTo(Remote remote, Call call, boolean wait) {

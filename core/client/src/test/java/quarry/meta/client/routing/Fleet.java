@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,10 +13,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Directory;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.NodeAddress;
+import quarry.meta.protocol.wire.RangeOwners;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
@@ -27,6 +31,7 @@ import quarry.meta.protocol.wire.Stat;
  */
 final class Fleet {
   private static final Request STAT = Request.newBuilder().setStat(Stat.newBuilder()).build();
+  private static final Reply OVERLOADED = Replies.overloaded("too many reads");
   private static final Reply OK = Replies.ok(1);
   private static final List<String> VOTERS = List.of("v1", "v2", "v3", "v4", "v5");
   private static final long READ_NANOS = MICROSECONDS.toNanos(4);
@@ -47,6 +52,8 @@ final class Fleet {
     long dials;
     long polls;
     long slowestMs;
+    long atVoters;
+    long atLeader;
 
     double exchangesPerRead() {
       return (double) (attempts + pings + directories + dials) / reads;
@@ -54,9 +61,20 @@ final class Fleet {
 
     @Override
     public String toString() {
-      return "%d reads, %d failed, slowest %d ms; %d attempts, %d pings, %d directories, %d dials"
-          .formatted(reads, failed, slowestMs, attempts, pings, directories, dials);
+      return "%d reads, %d failed, %d at voters, slowest %d ms; "
+              .formatted(reads, failed, atVoters, slowestMs)
+          + "%d attempts, %d pings, %d directories, %d dials"
+              .formatted(attempts, pings, directories, dials);
     }
+  }
+
+  /** Key ranges that the listeners own. */
+  interface Ranges {
+    Request anyRead();
+
+    Reply map();
+
+    RangeOwners ownersAmong(List<String> listeners);
   }
 
   private record Event(long at, long order, Runnable action) {}
@@ -69,10 +87,14 @@ final class Fleet {
   private final long packetNanos;
   private Counts counts = new Counts();
   private Reply directory;
+  private String leader = "v1";
+  private @Nullable Ranges ranges;
   private boolean reading = true;
+  private int readsFactor = 1;
   private long now;
   private long order;
   private int term;
+  private int directoryVersion;
   private long checksResumeAt;
 
   /** A listener takes {@code packetMicros} over each packet, and a voter a quarter of that. */
@@ -86,6 +108,23 @@ final class Fleet {
     directory = directory("v1", ++term);
   }
 
+  List<Node> voters() {
+    return VOTERS.stream().map(this::node).toList();
+  }
+
+  long now() {
+    return now;
+  }
+
+  void routeBy(Ranges owned) {
+    ranges = owned;
+    reviseDirectory();
+  }
+
+  private void reviseDirectory() {
+    directory = directory(leader, term);
+  }
+
   /** Starts clients at random within a time. Each then reads at a steady rate. */
   void addClients(int count, int readsPerSecond, int withinMs) {
     for (int i = 0; i < count; i++) {
@@ -93,6 +132,11 @@ final class Fleet {
       client.nextReadAt = now + random.nextLong(MILLISECONDS.toNanos(withinMs));
       at(client.nextReadAt, client::readWhatIsDue);
     }
+  }
+
+  /** Has every client read so many times as fast as it did at first. */
+  void multiplyReads(int factor) {
+    readsFactor = factor;
   }
 
   void stopReading() {
@@ -107,7 +151,8 @@ final class Fleet {
     at(checksResumeAt, () -> elect("v3"));
   }
 
-  void elect(String leader) {
+  void elect(String successor) {
+    leader = successor;
     directory = directory(leader, ++term);
   }
 
@@ -134,7 +179,12 @@ final class Fleet {
   private Reply directory(String leader, long term) {
     Directory.Builder list = Directory.newBuilder().setTerm(term).setLeader(address(leader));
     VOTERS.forEach(voter -> list.addVoters(address(voter)));
-    listeners.forEach(listener -> list.addListeners(address(listener.name)));
+    List<String> up = listeners.stream().filter(node -> !node.down).map(node -> node.name).toList();
+    up.forEach(listener -> list.addListeners(address(listener)));
+    if (ranges != null) {
+      list.setOwners(ranges.ownersAmong(up));
+    }
+    directoryVersion++;
     return Replies.ok(0, list.build());
   }
 
@@ -162,9 +212,18 @@ final class Fleet {
     /** The share of its time that other work takes, in the same queue. */
     double otherLoad;
 
+    /** What a read costs it, before a voter's advantage. */
+    ToLongFunction<Request> readNanos = read -> READ_NANOS;
+
+    /** It refuses reads that would wait longer. That costs as much as a read from memory. */
+    long maxWaitNanos = Long.MAX_VALUE;
+
     private final String name;
+    private final List<Wire> wires = new ArrayList<>();
+    private boolean down;
     private final long checkTripNanos = MICROSECONDS.toNanos(random.nextLong(2000, 4500));
     private long freeAt;
+    private long refusedBy;
     private long checkAt;
     private boolean cut;
 
@@ -173,6 +232,25 @@ final class Fleet {
       nodes.put(name, this);
       at(aboutMs(500), this::pause);
       doOtherWork();
+    }
+
+    /** The directory lists it for a while longer. */
+    void kill() {
+      down = true;
+      wires.forEach(Wire::reset);
+      wires.clear();
+      at(now + SECONDS.toNanos(2), Fleet.this::reviseDirectory);
+    }
+
+    void startIn(int millis, Runnable onStart) {
+      at(
+          now + MILLISECONDS.toNanos(millis),
+          () -> {
+            down = false;
+            freeAt = now;
+            onStart.run();
+            reviseDirectory();
+          });
     }
 
     private void doOtherWork() {
@@ -190,6 +268,13 @@ final class Fleet {
       at(freeAt, done);
     }
 
+    /** Refusals go ahead of the queue, and delay it. */
+    private void refuse(long nanos, Runnable done) {
+      refusedBy = Math.max(refusedBy, now) + nanos;
+      freeAt += nanos;
+      at(refusedBy, done);
+    }
+
     /** Waits for the leader to answer a read check that starts after now. */
     private void afterCheck(Runnable checked) {
       checkAt = checkAt > now ? checkAt : Math.max(now, checkAt + CHECK_GAP_NANOS);
@@ -200,8 +285,8 @@ final class Fleet {
   private final class Wire implements Network.Connection {
     private final Node node;
     private final Network.Events client;
-    private List<Long> gathered = new ArrayList<>();
-    private int toldTerm;
+    private Map<Long, Request> gathered = new LinkedHashMap<>();
+    private int toldVersion;
     private long flushAt;
     private long arrivesAt;
     private long returnsAt;
@@ -211,11 +296,24 @@ final class Fleet {
       this.node = node;
       this.client = client;
       counts.dials++;
+      if (node.down) {
+        reset();
+        return;
+      }
+      node.wires.add(this);
       forth(
           () -> {
             back(client::onQueued);
             node.work(
                 HANDSHAKE_PACKETS * packetNanos, () -> back(() -> client.onOpen("one", node.name)));
+          });
+    }
+
+    private void reset() {
+      back(
+          () -> {
+            closed = true;
+            client.onClosed("reset");
           });
     }
 
@@ -246,11 +344,15 @@ final class Fleet {
 
     @Override
     public void sendWithin(long nanos, long id, Request request) {
-      if (request.hasDiscover()) {
+      if (ranges != null && request.hasReadKeyRanges()) {
+        Reply map = ranges.map();
+        forth(() -> answer(List.of(id), map, READ_NANOS));
+        return;
+      } else if (request.hasDiscover()) {
         boolean isPing = request.getDiscover().getPing();
         counts.pings += isPing ? 1 : 0;
         counts.directories += isPing ? 0 : 1;
-        forth(() -> answer(List.of(id), isPing ? OK : directory));
+        forth(() -> answer(List.of(id), isPing ? OK : directory, READ_NANOS));
         return;
       }
       counts.attempts++;
@@ -258,27 +360,37 @@ final class Fleet {
         flushAt = now + nanos;
         at(flushAt, this::flush);
       }
-      gathered.add(id);
+      gathered.put(id, request);
     }
 
     private void flush() {
       if (now == flushAt && !gathered.isEmpty()) {
-        List<Long> packet = gathered;
-        gathered = new ArrayList<>();
-        forth(() -> node.afterCheck(() -> answer(packet, OK)));
+        Map<Long, Request> packet = gathered;
+        gathered = new LinkedHashMap<>();
+        forth(() -> node.afterCheck(() -> serve(packet)));
       }
     }
 
-    private void answer(List<Long> ids, Reply reply) {
+    private void serve(Map<Long, Request> reads) {
+      if (node.freeAt - now > node.maxWaitNanos) {
+        node.refuse(
+            packetNanos + reads.size() * READ_NANOS,
+            () -> back(() -> reads.keySet().forEach(id -> client.onReply(id, OVERLOADED))));
+      } else {
+        answer(reads.keySet(), OK, reads.values().stream().mapToLong(node.readNanos).sum());
+      }
+    }
+
+    private void answer(Collection<Long> ids, Reply reply, long workNanos) {
       Runnable replies =
           () -> {
-            if (toldTerm != term) {
-              toldTerm = term;
-              client.onReply(0, Reply.newBuilder().setDirectoryVersion(term).build());
+            if (toldVersion != directoryVersion) {
+              toldVersion = directoryVersion;
+              client.onReply(0, Reply.newBuilder().setDirectoryVersion(toldVersion).build());
             }
             ids.forEach(id -> client.onReply(id, reply));
           };
-      node.work(packetNanos + ids.size() * READ_NANOS, () -> back(replies));
+      node.work(packetNanos + workNanos, () -> back(replies));
     }
 
     @Override
@@ -306,7 +418,7 @@ final class Fleet {
     /** A busy caller hands over its reads twice in a millisecond. */
     private void readWhatIsDue() {
       if (reading) {
-        for (; nextReadAt <= now; nextReadAt += gapNanos) {
+        for (; nextReadAt <= now; nextReadAt += gapNanos / readsFactor) {
           read(counts, now);
         }
         pollBy(now + Dispatcher.BUSY_POLL_NANOS);
@@ -318,11 +430,13 @@ final class Fleet {
       period.reads++;
       period.unfinished++;
       dispatcher.submit(
-          new Call(STAT, SECONDS.toNanos(10)) {
+          new Call(ranges == null ? STAT : ranges.anyRead(), SECONDS.toNanos(10)) {
             @Override
             protected void complete(Reply reply, String from) {
               period.unfinished--;
               period.failed += reply.getError() == ErrorCode.OK ? 0 : 1;
+              period.atVoters += VOTERS.contains(from) ? 1 : 0;
+              period.atLeader += leader.equals(from) ? 1 : 0;
               period.slowestMs = Math.max(period.slowestMs, (now - beganAt) / 1_000_000);
             }
           });

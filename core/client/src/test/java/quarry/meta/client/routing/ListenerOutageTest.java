@@ -79,35 +79,37 @@ class ListenerOutageTest {
   }
 
   @Test
-  void anOverloadStaysWithTheListenersOnceTheyHaveHadTimeToWarmUp() {
-    restartAll(5);
-    offer(30_000, 1);
+  void followersHelpOverloadedListenersAndOweNoMoreThanTheyAnswerPromptly() {
     listeners.forEach(ListenerOutageTest::slow);
+    offer(2000, 9);
+    results.clear();
+    offer(4000, 9);
 
-    assertThat(readsAtFollowers(3000, 9)).isZero();
+    assertThat(failures()).isZero();
+    assertThat(results.stream().mapToLong(result -> result.tookMs).max().orElseThrow())
+        .isLessThan(100);
+    assertThat(cluster.node("v1").reads).isEmpty();
   }
 
   @Test
-  void aSmallClientDoesNotTakeListenersThatItNoLongerDialsToBeAway() {
+  void aMildExcessWaitsOutALongOutage() {
+    listeners.forEach(ListenerOutageTest::kill);
+    offer(12_000, 7);
+    restartAll(7);
+
+    assertThat(failures()).isZero();
+  }
+
+  @Test
+  void whatFollowersCannotAnswerIsRefusedQuicklyWhileEveryListenerIsDead() {
     listeners.forEach(Node::kill);
-    for (int tenth = 0; tenth < 400; tenth++) {
-      if (tenth == 30) {
-        listeners.forEach(node -> node.dead = false);
-      }
-      cluster.call(STAT);
-      cluster.run(100);
-    }
-    listeners.forEach(ListenerOutageTest::slow);
+    offer(4000, 18);
+    results.clear();
+    offer(2000, 18);
 
-    assertThat(readsAtFollowers(3000, 9)).isZero();
-  }
-
-  @Test
-  void anOverloadStaysWithTheListenersIfMostOfThemSurvive() {
-    listeners.forEach(ListenerOutageTest::slow);
-    listeners.subList(0, 9).forEach(ListenerOutageTest::kill);
-
-    assertThat(readsAtFollowers(4000, 5)).isZero();
+    assertThat(failures()).isLessThan(2000 * 13);
+    assertThat(results).allMatch(result -> result.tookMs <= 250);
+    assertThat(cluster.node("v1").reads).isEmpty();
   }
 
   @Test

@@ -3,7 +3,6 @@ package quarry.meta.client.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import quarry.meta.client.routing.ScriptedCluster.Node;
@@ -15,7 +14,7 @@ import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
 import quarry.meta.protocol.wire.Write;
 
-/** A client of one listener that answers four reads a millisecond. */
+/** A client of one listener that answers four reads a millisecond. The followers have no room. */
 class OverloadTest {
   private static final int PEAK_PER_MS = 4;
   private static final Request STAT =
@@ -23,10 +22,12 @@ class OverloadTest {
 
   private final ScriptedCluster cluster = new ScriptedCluster(1, RoutingOptions.of(List.of("v2")));
   private final Node listener = cluster.node("l1");
+  private final List<Node> followers = List.of(cluster.node("v2"), cluster.node("v3"));
 
   @BeforeEach
   void connect() {
     listener.answersAtOnce = PEAK_PER_MS;
+    followers.forEach(node -> node.script = request -> Replies.overloaded("writes come first"));
     cluster.stream(STAT, 100, 1);
   }
 
@@ -77,13 +78,28 @@ class OverloadTest {
   }
 
   @Test
+  void followersWithRoomTakeTheExcessBeforeAnyReadWaitsLongAndNoMoreAfterIt() {
+    followers.forEach(node -> node.script = request -> Replies.ok(1));
+    followers.forEach(node -> node.answersAtOnce = 5);
+
+    List<Result> during = cluster.stream(STAT, 6000, 3 * PEAK_PER_MS);
+    List<Result> after = cluster.stream(STAT, 1000, PEAK_PER_MS / 2);
+
+    assertThat(during).allMatch(result -> succeeded(result) && result.tookMs < 250);
+    assertThat(during.stream().filter(result -> result.from.equals("l1")).count())
+        .isGreaterThan(6000 * PEAK_PER_MS * 95 / 100);
+    assertThat(after).allMatch(result -> result.from.equals("l1"));
+    assertThat(cluster.node("v1").reads).isEmpty();
+  }
+
+  @Test
   void aBurstThatFitsItsDeadlineLosesNothing() {
     List<Result> burst = cluster.stream(STAT, 100, 160);
     assertThat(burst).allMatch(OverloadTest::succeeded).anyMatch(result -> result.tookMs > 3500);
   }
 
   @Test
-  void refusalsForLoadAreWaitedOutAndNotTakenToTheVoters() {
+  void refusalsForLoadAreWaitedOutAndNotTakenToTheLeader() {
     listener.script = request -> Replies.overloaded("full");
     listener.reads.clear();
     List<Result> refused = offer(800, 2);
@@ -102,6 +118,7 @@ class OverloadTest {
     listener.script = request -> Replies.unavailable("too far behind");
     offer(1500, 1);
     assertVotersWereSpared();
+    followers.forEach(node -> node.script = request -> Replies.ok(1));
     offer(1000, 1);
     assertThat(cluster.call(STAT).from).isIn("v2", "v3");
   }
@@ -111,6 +128,7 @@ class OverloadTest {
     listener.script = request -> Replies.overloaded("full");
     Result result = cluster.start(STAT);
     cluster.run(10);
+    followers.forEach(node -> node.script = request -> Replies.ok(1));
     listener.kill();
     assertThat(cluster.finish(result).from).isIn("v2", "v3");
     assertThat(result.tookMs).isLessThan(20);
@@ -124,8 +142,9 @@ class OverloadTest {
     return result.code() == ErrorCode.OK;
   }
 
+  /** A follower that refuses is only probed, ten times a second. */
   private void assertVotersWereSpared() {
-    assertThat(Stream.of("v1", "v2", "v3").mapToInt(name -> cluster.node(name).reads.size()).sum())
-        .isZero();
+    assertThat(cluster.node("v1").reads).isEmpty();
+    assertThat(followers).allMatch(node -> node.reads.size() <= 20 + cluster.nowMs() / 100);
   }
 }
