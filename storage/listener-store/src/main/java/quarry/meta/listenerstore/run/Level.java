@@ -1,11 +1,11 @@
 package quarry.meta.listenerstore.run;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.namespace.codec.ByteWriter;
@@ -18,6 +18,9 @@ public final class Level implements Layer {
   /** With more than a quarter of the pool, filters would push out the indexes and each other. */
   private static final int POOL_PER_FILTER_BYTE = 4;
 
+  private static final Comparator<Run> IN_ORDER =
+      Comparator.comparing(Run::firstKey, Arrays::compareUnsigned);
+
   private final List<Run> runs;
   private final SortedKeys ends;
   private final long[] weightBefore;
@@ -26,20 +29,32 @@ public final class Level implements Layer {
 
   public Level(List<Run> runs) {
     this.runs = List.copyOf(runs);
-    this.ends = new SortedKeys(runs.stream().map(Run::end).toList());
-    this.bytes = runs.stream().mapToLong(run -> run.summary().bytes()).sum();
-    this.filterBytes = runs.stream().mapToLong(Run::filterPages).sum() * PageFormat.SIZE;
     this.weightBefore = new long[runs.size() + 1];
+    List<byte[]> keys = new ArrayList<>(runs.size());
+    long pages = 0;
+    long filterPages = 0;
     for (int i = 0; i < runs.size(); i++) {
-      weightBefore[i + 1] = weightBefore[i] + runs.get(i).summary().weight();
-      if (i > 0 && Keys.isBelow(runs.get(i).firstKey(), ends.get(i - 1))) {
-        throw StoreFailures.damaged(runs.get(i).summary().name() + " overlaps the run before it");
+      Run run = runs.get(i);
+      if (i > 0 && Keys.isBelow(run.firstKey(), keys.getLast())) {
+        throw StoreFailures.damaged(run.summary().name() + " overlaps the run before it");
       }
+      keys.add(run.end());
+      pages += run.summary().pages();
+      filterPages += run.filterPages();
+      weightBefore[i + 1] = weightBefore[i] + run.summary().weight();
     }
+    this.ends = new SortedKeys(keys);
+    this.bytes = pages * PageFormat.SIZE;
+    this.filterBytes = filterPages * PageFormat.SIZE;
   }
 
   public List<Run> runs() {
     return runs;
+  }
+
+  /** Returns each run's {@link Run#end}. */
+  List<byte[]> ends() {
+    return ends.asList();
   }
 
   public long bytes() {
@@ -64,11 +79,18 @@ public final class Level implements Layer {
 
   /** Returns a level with some runs in the place of others. */
   public Level replace(Collection<Run> removed, List<Run> added) {
-    Set<Run> gone = Set.copyOf(removed);
-    return new Level(
-        Stream.concat(runs.stream().filter(run -> !gone.contains(run)), added.stream())
-            .sorted(Comparator.comparing(Run::firstKey, Arrays::compareUnsigned))
-            .toList());
+    List<Run> next = new ArrayList<>(runs);
+    for (Run run : removed) {
+      int position = Collections.binarySearch(next, run, IN_ORDER);
+      if (position >= 0 && next.get(position).equals(run)) {
+        next.remove(position);
+      }
+    }
+    for (Run run : added) {
+      int position = Collections.binarySearch(next, run, IN_ORDER);
+      next.add(position < 0 ? ~position : position, run);
+    }
+    return new Level(next);
   }
 
   @Override

@@ -34,6 +34,8 @@ public final class Run {
   private final Folder.Reader file;
   private final PagePool.Table table;
   private final SortedKeys root;
+  private final byte[] firstKey;
+  private final byte[] end;
   private final int stride;
   private final int rowPages;
   private final int hashAt;
@@ -51,6 +53,8 @@ public final class Run {
     this.placeMask = HashIndex.placeMask(summary.indexAt());
     Root top = readRoot();
     this.root = top.keys();
+    this.firstKey = root.get(0);
+    this.end = root.get(root.size() - 1);
     this.stride = top.stride();
   }
 
@@ -84,12 +88,12 @@ public final class Run {
   }
 
   public byte[] firstKey() {
-    return root.get(0);
+    return firstKey;
   }
 
   /** Returns the lowest key above all of its own. */
   public byte[] end() {
-    return root.get(root.size() - 1);
+    return end;
   }
 
   /** Returns, for each index page, the nearest key of the root that is not above it. */

@@ -2,16 +2,15 @@ package quarry.meta.listenerstore.run;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.page.PagePool;
 
 /**
  * Cuts the keys into slices at the end of every run, so that one search finds a key's run in every
- * level. Levels without runs are left out. Immutable.
+ * level. Levels without runs are left out. Between equal ends lies a slice of no keys. Immutable.
  */
 final class RunMap {
   final Level[] levels;
@@ -28,19 +27,35 @@ final class RunMap {
 
   RunMap(List<Level> all) {
     levels = all.stream().filter(level -> !level.runs().isEmpty()).toArray(Level[]::new);
-    NavigableSet<byte[]> sorted = new TreeSet<>(Arrays::compareUnsigned);
-    all.forEach(level -> level.runs().forEach(run -> sorted.add(run.end())));
-    ends = new SortedKeys(List.copyOf(sorted));
+    List<byte[]> sorted = new ArrayList<>();
+    for (Level level : levels) {
+      sorted.addAll(level.ends());
+    }
+    // The sort finds the levels to be in order already, and only merges them.
+    sorted.sort(Arrays::compareUnsigned);
+    ends = new SortedKeys(sorted);
     positions = new int[(ends.size() + 1) * levels.length];
     runs = new Run[positions.length];
     tables = new PagePool.Table[positions.length];
-    for (int i = 0; i < positions.length; i++) {
-      Level level = levels[i % levels.length];
-      int slice = i / levels.length;
-      positions[i] = slice == 0 ? 0 : level.positionOf(ends.get(slice - 1));
-      Run run = positions[i] < level.runs().size() ? level.runs().get(positions[i]) : null;
-      runs[i] = run;
-      tables[i] = run == null ? null : run.table();
+    for (int level = 0; level < levels.length; level++) {
+      fill(level);
+    }
+  }
+
+  /** A level's next run begins to count at the slice that follows its own array among the ends. */
+  @SuppressWarnings("ReferenceEquality")
+  private void fill(int level) {
+    List<Run> own = levels[level].runs();
+    List<byte[]> ownEnds = levels[level].ends();
+    int slice = 0;
+    for (int position = 0; position <= own.size(); position++) {
+      Run run = position < own.size() ? own.get(position) : null;
+      byte[] end = run == null ? null : ownEnds.get(position);
+      do {
+        positions[cell(slice, level)] = position;
+        runs[cell(slice, level)] = run;
+        tables[cell(slice, level)] = run == null ? null : run.table();
+      } while (slice++ < ends.size() && ends.get(slice - 1) != end);
     }
   }
 

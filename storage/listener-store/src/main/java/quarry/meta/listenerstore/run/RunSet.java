@@ -28,7 +28,9 @@ public final class RunSet {
     this.levels = List.copyOf(levels);
     this.map = new RunMap(levels);
     this.onUnused = onUnused;
-    runs().forEach(Run::retain);
+    for (Level level : levels) {
+      level.runs().forEach(Run::retain);
+    }
   }
 
   public List<Level> levels() {
@@ -66,7 +68,13 @@ public final class RunSet {
 
   public void release() {
     if (users.decrementAndGet() == 0) {
-      runs().filter(Run::release).forEach(onUnused);
+      for (Level level : levels) {
+        for (Run run : level.runs()) {
+          if (run.release()) {
+            onUnused.accept(run);
+          }
+        }
+      }
     }
   }
 }
