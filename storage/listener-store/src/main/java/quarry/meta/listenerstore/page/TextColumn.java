@@ -13,6 +13,10 @@ final class TextColumn {
   // What is known of a position.
   private static final int DIFFERS = 1;
   private static final int NOT_A_DIGIT = 2;
+
+  /** The texts agree, but too briefly to pay for a piece, so it counts as differing. */
+  private static final int AGREES_BRIEFLY = 4;
+
   private static final long NOTHING_TO_GAIN = (DIFFERS | NOT_A_DIGIT) * Words.ONES;
 
   /** A piece takes room in the shape, and time in every read. */
@@ -156,12 +160,12 @@ final class TextColumn {
     }
     int done = addPieces(bytes, groupStarts[0], 0, length, true, shape);
     if (isWhole) {
-      addPiece(RowDecoder.PLAIN, bytes, 0, length - done, shape);
+      addRest(bytes, groupStarts[0], done, length, shape);
     }
   }
 
   private void planEnd(byte[] bytes, int most, ByteWriter shape) {
-    int end = positions.length;
+    int end = positions.length - Long.BYTES;
     int length = 0;
     for (long word = 0; length < most && word != NOTHING_TO_GAIN; ) {
       word = survey(bytes, groupEnds, -length - Long.BYTES);
@@ -170,7 +174,7 @@ final class TextColumn {
     }
     int done = addPieces(bytes, groupEnds[0] - end, end - length, end, false, shape);
     if (done > end - length) {
-      addPiece(RowDecoder.PLAIN, bytes, 0, end - done, shape);
+      addRest(bytes, groupEnds[0] - end, done, end, shape);
     }
   }
 
@@ -200,20 +204,20 @@ final class TextColumn {
    */
   private int addPieces(
       byte[] bytes, int model, int from, int to, boolean isFirstNeeded, ByteWriter shape) {
-    for (int at = from; at < to; ) {
-      int end = endOfStretch(at, to, DIFFERS);
-      for (boolean pays = (end - at) * (count - 1) >= MIN_SAVED_BYTES; !pays && at < end; at++) {
-        positions[at] |= DIFFERS;
+    for (int at = from, end; count <= MIN_SAVED_BYTES && at < to; at = end) {
+      end = endOfStretch(at, to, DIFFERS);
+      if ((positions[at] & DIFFERS) == 0 && (end - at) * (count - 1) < MIN_SAVED_BYTES) {
+        markBrief(at, end);
       }
-      at = end;
     }
     int done = from;
     for (int at = from, end; at < to && pieces.size() < MAX_PIECES; at = end) {
       boolean isSame = (positions[at] & DIFFERS) == 0;
       end = endOfStretch(at, to, isSame ? DIFFERS : DIFFERS | NOT_A_DIGIT);
-      if (isSame || (positions[at] == DIFFERS && (end - at) / 2 * count >= MIN_SAVED_BYTES)) {
+      if (isSame
+          || ((positions[at] & NOT_A_DIGIT) == 0 && (end - at) / 2 * count >= MIN_SAVED_BYTES)) {
         if (isFirstNeeded || done > from) {
-          addPiece(RowDecoder.PLAIN, bytes, 0, at - done, shape);
+          addRest(bytes, model, done, at, shape);
         }
         addPiece(isSame ? RowDecoder.SAME : RowDecoder.DIGITS, bytes, model + at, end - at, shape);
         done = end;
@@ -222,12 +226,37 @@ final class TextColumn {
     return done;
   }
 
-  private int endOfStretch(int from, int to, int mask) {
-    int end = from + 1;
-    while (end < to && ((positions[end] ^ positions[from]) & mask) == 0) {
-      end++;
+  /**
+   * Adds what lies between the pieces that pay. That takes a piece anyway, so if the texts agree in
+   * all of it, as in a UUID's hyphen, no row need hold it.
+   */
+  private void addRest(byte[] bytes, int model, int from, int to, ByteWriter shape) {
+    if (from < to) {
+      boolean agrees =
+          count > 1
+              && (positions[from] & AGREES_BRIEFLY) != 0
+              && endOfStretch(from, to, AGREES_BRIEFLY) == to;
+      addPiece(agrees ? RowDecoder.SAME : RowDecoder.PLAIN, bytes, model + from, to - from, shape);
     }
-    return end;
+  }
+
+  private void markBrief(int from, int to) {
+    for (int at = from; at < to; at += Long.BYTES) {
+      long marks =
+          Words.first((DIFFERS | AGREES_BRIEFLY) * Words.ONES, Math.min(Long.BYTES, to - at));
+      Words.set(positions, at, Words.get(positions, at) | marks);
+    }
+  }
+
+  private int endOfStretch(int from, int to, int mask) {
+    long first = positions[from] * Words.ONES;
+    for (int at = from; at < to; at += Long.BYTES) {
+      long unlike = (Words.get(positions, at) ^ first) & (mask * Words.ONES);
+      if (unlike != 0) {
+        return Math.min(to, at + (Long.numberOfTrailingZeros(unlike) >>> 3));
+      }
+    }
+    return to;
   }
 
   private void addPiece(int kind, byte[] bytes, int at, int length, ByteWriter shape) {
