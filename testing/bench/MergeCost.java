@@ -17,13 +17,14 @@ import quarry.meta.namespace.store.Row;
 // What a listener's merges cost once its levels are full, with the store alone.
 // Usage: java @node.flags --enable-native-access=ALL-UNNAMED \
 //   -cp 'cli/target/lib/internal/*:cli/target/lib/*' \
-//   testing/bench/MergeCost.java FOLDER mix|random|recent KEYS SCALED_TO WRITES
+//   testing/bench/MergeCost.java FOLDER mix|random|iceberg|recent KEYS SCALED_TO WRITES
 // A run with no writes only loads the keys, so that copies of its folder can serve several runs.
 // The buffer and pool are to KEYS as those of a 16 GiB listener are to SCALED_TO. The keys are
 // stripes of the larger dataset, so that neighbours have as much in common as there, or with
 // -Dwhole=true a small dataset of their own. "mix" deletes its
-// own keys, "random" has random names and deletes old keys, and "recent" writes into each table's
-// last partitions. Only the second half of the writes is counted. -Drun is a run's size in KiB and
+// own keys, "random" has random names and deletes old keys, "iceberg" does so in hashed folders,
+// and "recent" writes into each table's last partitions.
+// Only the second half of the writes is counted. -Drun is a run's size in KiB and
 // -Dlevel the format level. With -Drate, the node's threads merge while that many writes a second
 // arrive, doubled for one second in thirty.
 
@@ -35,6 +36,7 @@ static final HexFormat HEX = HexFormat.of();
 final SplittableRandom random = new SplittableRandom(1);
 final BitSet gone = new BitSet();
 boolean hasRandomNames;
+boolean deletesOldKeys;
 int keys;
 Dataset data;
 long[] tasks;
@@ -43,10 +45,15 @@ long version;
 
 void main(String[] args) throws IOException {
   hasRandomNames = args[1].equals("random");
+  deletesOldKeys = hasRandomNames || args[1].equals("iceberg");
   keys = Integer.parseInt(args[2]);
   long named = Boolean.getBoolean("whole") ? keys : (long) Double.parseDouble(args[3]);
   data =
-      args[1].equals("recent") ? new Dataset(Layout.TABLES, keys) : new Dataset(Layout.LAKE, named);
+      switch (args[1]) {
+        case "recent" -> new Dataset(Layout.TABLES, keys);
+        case "iceberg" -> new Dataset(Layout.HASHED, named);
+        default -> new Dataset(Layout.LAKE, named);
+      };
   tasks = new long[Integer.parseInt(args[4])];
   double share = keys / Double.parseDouble(args[3]);
   long runBytes = Long.getLong("run", 32 << 10) << 10;
@@ -127,10 +134,13 @@ void write(RunStore store, PagePool pool) {
       atFirst,
       mostBytes);
   try (LayerView view = (LayerView) store.view()) {
+    var base = view.runs().levels().getLast();
     System.out.printf(
-        "levels: %s KiB in %d runs%n",
+        "levels: %s KiB in %d runs; %.2f bytes a row of the base%n",
         view.runs().levels().stream().map(level -> level.bytes() >> 10).toList(),
-        view.runs().runs().count());
+        view.runs().runs().count(),
+        (double) base.bytes()
+            / base.runs().stream().mapToLong(run -> run.summary().weight()).sum());
   }
   if (background != null) {
     background.close();
@@ -153,7 +163,7 @@ void addWrite(List<Row> rows) {
     rows.add(new Row(loadedKey(anyLoaded()), newValue(), Row.Prior.PRESENT));
   } else if (percentile < 55 || liveTasks == 0) {
     rows.add(newTask(liveTasks++, anyLoaded()));
-  } else if (hasRandomNames && percentile >= 60 && percentile < 90) {
+  } else if (deletesOldKeys && percentile >= 60 && percentile < 90) {
     int key = anyLoaded();
     gone.set(key);
     rows.add(new Row(loadedKey(key), null, Row.Prior.PRESENT));

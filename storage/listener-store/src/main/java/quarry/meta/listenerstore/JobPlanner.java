@@ -248,7 +248,7 @@ final class JobPlanner {
             && bytesOf(levels.subList(0, level + 1)) + flushed
                 <= MAX_TOP_OF_POOL * pages.poolBytes();
     Merge.Output output = staysInPool ? files.keptWhole() : files;
-    Merge merge = new Merge(new MergedEntries(layers, null, pages), cuts, toBase, output, limits);
+    Merge merge = new Merge(MergedEntries.toRewrite(layers, pages), cuts, toBase, output, limits);
     var change =
         new Commits.Change(
             claim, column, buffers.size(), level, touched.runs(), merge.written(), rewritten);

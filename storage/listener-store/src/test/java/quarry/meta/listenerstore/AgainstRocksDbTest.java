@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,20 +45,27 @@ class AgainstRocksDbTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void everyAnswerIsTheSame(int seed) throws RocksDBException {
-    run(seed, 1);
+    run(seed, 1, /* areObjects= */ false);
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void everyAnswerIsTheSameWithSeveralWorkers(int seed) throws RocksDBException {
-    run(seed, MaintenanceThreads.MAX_WORKERS);
+    run(seed, MaintenanceThreads.MAX_WORKERS, /* areObjects= */ false);
   }
 
-  private void run(int seed, int workers) throws RocksDBException {
+  /** Merges take objects' records from page to page by columns, and other values whole. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void everyAnswerIsTheSameForObjects(int seed) throws RocksDBException {
+    run(seed, 1 + seed % 2, /* areObjects= */ true);
+  }
+
+  private void run(int seed, int workers, boolean areObjects) throws RocksDBException {
     try (Options options = new Options().setCreateIfMissing(true);
         RocksDB rocks = RocksDB.open(options, directory.toString());
         WriteOptions unlogged = new WriteOptions().setDisableWAL(true)) {
-      new Trial(seed, rocks, unlogged).run(seed % 4 * 100, workers);
+      new Trial(seed, rocks, unlogged, areObjects).run(seed % 4 * 100, workers);
     }
   }
 
@@ -66,6 +74,8 @@ class AgainstRocksDbTest {
     final RocksDB rocks;
     final WriteOptions unlogged;
     final Changes changes;
+    final Supplier<List<Row>> batches;
+    final Supplier<byte[]> anyKey;
     final StoreLimits limits;
     final PagePool pool;
     final TestLoop loop;
@@ -74,11 +84,14 @@ class AgainstRocksDbTest {
     RunStore store;
     int level = FormatLevel.OLDEST_SERVED;
 
-    Trial(int seed, RocksDB rocks, WriteOptions unlogged) {
+    Trial(int seed, RocksDB rocks, WriteOptions unlogged, boolean areObjects) {
       this.random = new SplittableRandom(seed);
       this.rocks = rocks;
       this.unlogged = unlogged;
-      changes = new Changes(random);
+      ObjectChanges objects = new ObjectChanges(random);
+      changes = objects.changes;
+      batches = areObjects ? objects::batch : changes::batch;
+      anyKey = areObjects ? objects::anyKey : changes::key;
       limits = Changes.tinyLimits(random);
       pool = new PagePool(1 << random.nextInt(14, 24));
       loop = new TestLoop(pool, random);
@@ -91,7 +104,7 @@ class AgainstRocksDbTest {
         level = step == raisedAt ? FormatLevel.NEWEST : level;
         store.followFormatLevel(() -> level);
         store.setWorkers(workers);
-        write(changes.batch());
+        write(batches.get());
         for (int i = random.nextInt(random.nextBoolean() ? 3 : 200); i > 0; i--) {
           int worker = workers == 1 ? 0 : random.nextInt(workers);
           var _ = (worker == 0 && store.preload()) || store.maintain(worker);
@@ -148,20 +161,19 @@ class AgainstRocksDbTest {
 
     void compare(Held view) throws RocksDBException {
       for (int i = 0; i < 4; i++) {
-        byte[] key = changes.key();
+        byte[] key = anyKey.get();
         byte[] ours = this.<byte @Nullable []>read(view, rows -> rows.get(key));
         assertThat(ours).isEqualTo(rocks.get(view.theirs, key));
       }
       if (!view.lasting) {
-        byte[][] keys =
-            Stream.generate(changes::key).limit(random.nextInt(1, 12)).toArray(byte[][]::new);
+        byte[][] keys = Stream.generate(anyKey).limit(random.nextInt(1, 12)).toArray(byte[][]::new);
         byte[] @Nullable [] values = loop.getAll(view.ours, keys);
         for (int i = 0; i < keys.length; i++) {
           assertThat(values[i]).isEqualTo(rocks.get(view.theirs, keys[i]));
         }
       }
-      byte[] from = random.nextInt(10) == 0 ? new byte[0] : changes.key();
-      byte[] to = random.nextBoolean() ? Changes.end() : changes.key();
+      byte[] from = random.nextInt(10) == 0 ? new byte[0] : anyKey.get();
+      byte[] to = random.nextBoolean() ? Changes.end() : anyKey.get();
       int limit = random.nextInt(1, 25);
       int depth = random.nextInt(8);
       List<String> theirs = listRocks(view.theirs, from, to, limit, depth);

@@ -65,6 +65,12 @@ final class ObjectChanges {
     return changes.change(chosen, random.nextInt(4) == 0 ? null : record(0));
   }
 
+  /** Returns the key of a {@link #term} in any bucket. */
+  byte[] anyKey() {
+    String bucket = pick(BUCKETS);
+    return Keys.object(bucket, ByteString.copyFrom(term(bucket)));
+  }
+
   /** Returns a known name, a part of one, one of its folders, or a new name. */
   byte[] term(String bucket) {
     byte[] fresh = key(bucket, folder() + (random.nextBoolean() ? "" : name(random.nextInt(5), 7)));

@@ -112,7 +112,10 @@ public final class RowDecoder {
     return base + added;
   }
 
-  private static int varyingLength(byte[] in, int at) {
+  /**
+   * Reads the length of a {@link #VARYING} piece, which takes two bytes if the first is negative.
+   */
+  public static int varyingLength(byte[] in, int at) {
     return in[at] >= 0 ? in[at] : (in[at] & 0x7F) | (in[at + 1] & 0xFF) << 7;
   }
 }

@@ -1,19 +1,18 @@
 package quarry.meta.listenerstore.merge;
 
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.page.Group;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.run.Entries;
-import quarry.meta.listenerstore.run.LevelEntries;
 import quarry.meta.listenerstore.run.MergedEntries;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.RunSummary;
 import quarry.meta.listenerstore.run.RunWriter;
 import quarry.meta.listenerstore.run.StoreLimits;
+import quarry.meta.listenerstore.run.UnpackedEntries;
 import quarry.meta.namespace.store.Row.Prior;
 
 /** Merges layers into new runs, in steps of a fraction of a millisecond. */
@@ -75,10 +74,10 @@ public final class Merge {
         rows++;
       } else if (endsRunBefore(entry)) {
         return true;
-      } else if (entry instanceof LevelEntries level && isUntouched(level)) {
-        writer().copy(level.group());
-        level.skipTo(level.group().rows());
-        rows += level.group().rows();
+      } else if (entry instanceof UnpackedEntries level && isUntouched(level)) {
+        writer().copy(level.rows);
+        level.moveToLastOfGroup();
+        rows += level.row() + 1;
       } else {
         writer().add(entry, prior);
         bytes += entry.isDelete ? 0 : entry.valueLength;
@@ -102,22 +101,20 @@ public final class Merge {
   }
 
   /** Whether a layer is at the start of a group that can go into the new run as it is. */
-  private boolean isUntouched(LevelEntries level) {
-    Group group = level.group();
+  private boolean isUntouched(UnpackedEntries level) {
+    Group group = level.rows.group;
     if (level.row() > 0 || !group.canBeCopied(toBase) || input.isShadowing()) {
       return false;
     }
     Entries other = input.runnerUp();
-    return !(group.isSmall() && hasNewNeighbour(group, other))
-        && (other == null || group.endsBelow(other.key, other.keyLength))
-        && cuts.spares(group);
+    return !(group.isSmall() && hasNewNeighbour(level, other))
+        && (other == null || level.rows.endsBelow(other.key, other.keyAt, other.keyLength))
+        && cuts.spares(level.rows);
   }
 
-  private boolean hasNewNeighbour(Group group, @Nullable Entries next) {
+  private boolean hasNewNeighbour(UnpackedEntries level, @Nullable Entries next) {
     return (writer != null && writer.isPacking())
-        || (next != null
-            && Arrays.mismatch(group.key, 0, group.keyLength, next.key, 0, next.keyLength)
-                > group.sharedWithNext());
+        || (next != null && level.sharedWith(next) > level.rows.group.sharedWithNext());
   }
 
   private boolean endsRunBefore(Entries entry) throws IOException {

@@ -3,7 +3,7 @@ package quarry.meta.listenerstore.merge;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.listenerstore.page.Group;
+import quarry.meta.listenerstore.page.UnpackedGroup;
 import quarry.meta.listenerstore.run.Entries;
 import quarry.meta.listenerstore.run.Run;
 import quarry.meta.listenerstore.run.SortedKeys;
@@ -47,7 +47,7 @@ public final class RunBoundaries {
   boolean isDueBefore(Entries entry, long bytes) {
     boolean due = bytes >= (seams.size() == 0 ? runBytes : 2 * runBytes);
     if (next != null && !entry.isBelow(next)) {
-      byte[] key = Arrays.copyOf(entry.key, entry.keyLength);
+      byte[] key = Arrays.copyOfRange(entry.key, entry.keyAt, entry.keyAt + entry.keyLength);
       int wallsPassed = walls.countUpTo(key);
       int seamsPassed = seams.countUpTo(key);
       seamsCrossed += seamsPassed - seam;
@@ -63,8 +63,8 @@ public final class RunBoundaries {
   /**
    * Whether no wall or seam lies before the end of a group, so that one call above will do for it.
    */
-  boolean spares(Group group) {
-    return next == null || group.endsBelow(next, next.length);
+  boolean spares(UnpackedGroup group) {
+    return next == null || group.endsBelow(next, 0, next.length);
   }
 
   private void aim() {

@@ -159,11 +159,6 @@ public final class Group {
     return search(from, to, target, length, 1);
   }
 
-  /** Whether all of its keys are below a target. */
-  public boolean endsBelow(byte[] target, int length) {
-    return firstFrom(rows - 1, rows, target, length) == rows;
-  }
-
   public void readKey(int row) {
     rowAt = needListed(row, row + 1);
     if (hasTemplate) {

@@ -69,7 +69,9 @@ public final class RowPacker {
   private final ByteWriter overflow = new ByteWriter(0);
   private final ByteWriter shape = new ByteWriter(0);
   private final RecordHead head = new RecordHead();
-  private final byte[] lastKey = new byte[PageFormat.MAX_KEY_BYTES + 1];
+
+  // The last key lies among the waiting bytes, even if no row waits.
+  private int lastAt = Long.BYTES;
   private int lastLength;
 
   /** Where the name starts in the last key, if that is an object's. Otherwise 0. */
@@ -78,10 +80,7 @@ public final class RowPacker {
   // The window.
   private final ByteWriter waiting = new ByteWriter(0).fixed64(0);
   private final TextColumn keys;
-  private final NumberColumn flags;
-  private final NumberColumn versions;
-  private final NumberColumn times;
-  private final NumberColumn sizes;
+  private final HeadNumbers numbers;
   private final TextColumn labels;
   private final TextColumn tails;
   private final byte[] states;
@@ -97,10 +96,7 @@ public final class RowPacker {
     this.observer = observer;
     builder = new PageBuilder(pageRows);
     keys = new TextColumn(capacity);
-    flags = new NumberColumn(capacity);
-    versions = new NumberColumn(capacity);
-    times = new NumberColumn(capacity);
-    sizes = new NumberColumn(capacity);
+    numbers = new HeadNumbers(capacity);
     labels = new TextColumn(capacity);
     tails = new TextColumn(capacity);
     states = new byte[capacity];
@@ -109,55 +105,89 @@ public final class RowPacker {
   }
 
   /** Adds a put, or a delete if the value's length is {@link #DELETE}. */
-  public void add(byte[] key, int keyLength, Prior prior, byte[] value, int valueLength)
+  public void add(byte[] key, int at, int keyLength, Prior prior, byte[] value, int valueLength)
       throws IOException {
-    int row = count++;
-    int shared = sharedWithLast(key, keyLength);
-    setLastKey(key, keyLength, shared);
+    int row = beginRow(key, at, keyLength, keyLength);
+    endRow(
+        row,
+        valueLength == DELETE ? 1 << PageFormat.DELETED : addValue(row, value, valueLength),
+        prior);
+  }
+
+  /**
+   * Adds a row of a group that {@linkplain UnpackedGroup#holdsWholeRecords holds whole records}.
+   */
+  public void add(UnpackedGroup from, int fromRow, Prior prior) throws IOException {
+    from.unpackRecords();
+    int at = from.starts[fromRow];
+    int row = beginRow(from.bytes(), at, from.keyLength(fromRow), from.ends[fromRow] - at);
+    int labelEnd = lastAt + from.labelEnds[fromRow] - at;
+    numbers.set(row, from, fromRow);
+    labels.starts[row] = lastAt + lastLength;
+    labels.ends[row] = labelEnd;
+    tails.starts[row] = labelEnd;
+    tails.ends[row] = waiting.size();
+    endRow(row, from.group.isDelete(fromRow) ? 1 << PageFormat.DELETED : 0, prior);
+  }
+
+  /** Takes some bytes, of which the first are a key. Returns the row's number in the window. */
+  private int beginRow(byte[] bytes, int at, int keyLength, int length) {
+    int row = count;
+    int shared = sharedWithLast(bytes, at, keyLength);
     boolean isNewBucket = shared < nameOffset;
     if (!isIndex && (isNewBucket || nameOffset == 0 || row == 0)) {
-      nameOffset = nameOffsetOf(key, keyLength);
+      nameOffset = nameOffsetOf(bytes, at, keyLength);
     }
-    keys.starts[row] = waiting.size();
-    keys.ends[row] = waiting.raw(key, 0, keyLength).size();
+    lastAt = waiting.size();
+    lastLength = keyLength;
+    waiting.raw(bytes, at, length);
+    keys.starts[row] = lastAt;
+    keys.ends[row] = lastAt + keyLength;
     isRecord[row] = nameOffset > 0;
-    int state = valueLength == DELETE ? 1 << PageFormat.DELETED : addValue(row, value, valueLength);
-    state |= prior == Prior.PRESENT ? 1 << PageFormat.WAS_PRESENT : 0;
-    state |= prior == Prior.UNKNOWN ? 1 << PageFormat.WAS_UNKNOWN : 0;
-    states[row] = (byte) state;
     grouping.shared[row] = shared;
     // A listing sends a group's shape, which must say nothing of another bucket.
-    grouping.isFirst[row] = isNewBucket || (row > 0 && isRecord[row] != isRecord[row - 1]);
-    if (count == states.length || waiting.size() >= WINDOW_BYTES) {
+    grouping.isFirst[row] = isNewBucket;
+    return row;
+  }
+
+  private void endRow(int row, int state, Prior prior) throws IOException {
+    int wasPresent = prior == Prior.PRESENT ? 1 << PageFormat.WAS_PRESENT : 0;
+    int wasUnknown = prior == Prior.UNKNOWN ? 1 << PageFormat.WAS_UNKNOWN : 0;
+    states[row] = (byte) (state | wasPresent | wasUnknown);
+    grouping.isFirst[row] |= row > 0 && isRecord[row] != isRecord[row - 1];
+    if (++count == states.length || waiting.size() >= WINDOW_BYTES) {
       packWindow();
     }
   }
 
-  /** Adds every row of a group of a whole page, without encoding them again. None may overflow. */
-  public void copy(Group group) throws IOException {
+  /** Adds every row of a group, without encoding them again. None may overflow. */
+  public void copy(UnpackedGroup rows) throws IOException {
     packWindow();
+    Group group = rows.group;
     int kind = group.flags & (PageFormat.RECORDS | PageFormat.NO_SLASH_AFTER_PREFIX);
     int prefix = group.prefixLength;
     builder.setShape(
         group.key, 0, prefix, group.bytes, group.shapeAt, group.tailShapeAt, group.tablesAt, kind);
     for (int row = 0; row < group.rows(); ) {
-      row = copyFrom(group, row);
+      row = copyFrom(rows, row);
     }
   }
 
   /** Copies rows until the group, the builder's group or the page ends. Returns the next row. */
-  private int copyFrom(Group group, int first) throws IOException {
+  private int copyFrom(UnpackedGroup rows, int first) throws IOException {
+    Group group = rows.group;
+    int end = group.rows();
+    byte[] bytes = rows.bytes();
     int listedAt = group.listedStart(first);
     int tailsAt = group.tailStart(first);
-    int listedBytes = group.listedStart(group.rows()) - listedAt;
-    int tailBytes = group.tailStart(group.rows()) - tailsAt;
+    int listedBytes = group.listedStart(end) - listedAt;
+    int tailBytes = group.tailStart(end) - tailsAt;
     System.arraycopy(group.bytes, listedAt, builder.listed, builder.listedEnd, listedBytes);
     System.arraycopy(group.bytes, tailsAt, builder.tails, builder.tailsEnd, tailBytes);
     int listedShift = builder.listedEnd - listedAt;
     int tailsShift = builder.tailsEnd - tailsAt;
-    group.readKey(first);
-    int shared = sharedWithLast(group.key, group.keyLength);
-    int limit = Math.min(group.rows(), first + builder.rowsLeftInGroup());
+    int shared = sharedWithLast(bytes, rows.starts[first], rows.keyLength(first));
+    int limit = Math.min(end, first + builder.rowsLeftInGroup());
     int row = first;
     for (; row < limit; row++) {
       int listedEnd = group.listedStart(row + 1) + listedShift;
@@ -166,30 +196,24 @@ public final class RowPacker {
         break;
       }
       if (row > first) {
-        shared = readNextKey(group, row);
+        // The observer needs no more than the folders that they share.
+        shared = group.isOneFolder() ? group.prefixLength : rows.sharedWithLast(row);
       }
-      int foldersEnd = group.isOneFolder() ? group.prefixLength : group.keyLength;
-      tell(group.key, 0, group.keyLength, shared, foldersEnd, state);
+      int length = rows.keyLength(row);
+      tell(
+          bytes,
+          rows.starts[row],
+          length,
+          shared,
+          group.isOneFolder() ? group.prefixLength : length,
+          state);
     }
     if (row == first) {
       endPage(shared);
     } else {
-      setLastKey(group.key, group.keyLength, 0);
+      emptyWindow(bytes, rows.starts[row - 1], rows.keyLength(row - 1));
     }
     return row;
-  }
-
-  /**
-   * Returns what the key shares with the one before, but no more than its folder if that is known.
-   */
-  private int readNextKey(Group group, int row) {
-    if (group.isOneFolder()) {
-      group.readKey(row);
-      return group.prefixLength;
-    }
-    setLastKey(group.key, group.keyLength, 0);
-    group.readKey(row);
-    return sharedWithLast(group.key, group.keyLength);
   }
 
   /** Writes the last page. There must have been a row. */
@@ -203,27 +227,32 @@ public final class RowPacker {
   }
 
   public byte[] lastKey() {
-    return Arrays.copyOf(lastKey, lastLength);
+    return Arrays.copyOfRange(waiting.array(), lastAt, lastAt + lastLength);
   }
 
-  private int sharedWithLast(byte[] key, int length) {
-    int shared = Arrays.mismatch(lastKey, 0, lastLength, key, 0, length);
+  private int sharedWithLast(byte[] key, int at, int length) {
+    byte[] last = waiting.array();
+    int shared = Arrays.mismatch(last, lastAt, lastAt + lastLength, key, at, at + length);
     if (shared < 0
         || shared == length
-        || (shared < lastLength && Byte.compareUnsigned(key[shared], lastKey[shared]) < 0)) {
+        || (shared < lastLength
+            && Byte.compareUnsigned(key[at + shared], last[lastAt + shared]) < 0)) {
       throw new IllegalArgumentException("the keys of a run must ascend");
     }
     return shared;
   }
 
-  private void setLastKey(byte[] key, int length, int shared) {
-    System.arraycopy(key, shared, lastKey, shared, length - shared);
+  /** Leaves only the last key among the waiting bytes. */
+  private void emptyWindow(byte[] key, int at, int length) {
+    count = 0;
+    lastAt = Long.BYTES;
     lastLength = length;
+    waiting.truncate(lastAt).raw(key, at, length);
   }
 
-  private static int nameOffsetOf(byte[] key, int length) {
-    for (int i = 1; key[0] == Keys.OBJECT && i < length; i++) {
-      if (key[i] == 0) {
+  private static int nameOffsetOf(byte[] key, int at, int length) {
+    for (int i = 1; key[at] == Keys.OBJECT && i < length; i++) {
+      if (key[at + i] == 0) {
         return i + 1;
       }
     }
@@ -237,10 +266,7 @@ public final class RowPacker {
     int headBytes = isRecord[row] ? head.read(value, 0, length) : RecordHead.MALFORMED;
     isRecord[row] = headBytes > 0 && headBytes - head.labelAt <= EntryReader.MAX_LABEL_BYTES;
     if (isRecord[row]) {
-      flags.values[row] = head.flags;
-      versions.values[row] = head.version;
-      times.values[row] = head.modifiedMs;
-      sizes.values[row] = head.size;
+      numbers.set(row, head);
       labels.starts[row] = start + head.labelAt;
       start += headBytes;
       labels.ends[row] = start;
@@ -251,13 +277,15 @@ public final class RowPacker {
   }
 
   private void packWindow() throws IOException {
+    if (count == 0) {
+      return;
+    }
     byte[] bytes = waiting.room(Words.SLACK);
     for (int first = 0, end; first < count; first = end) {
       end = grouping.endOf(first, count);
       packGroup(bytes, first, end, grouping.prefixOf(first, end));
     }
-    count = 0;
-    waiting.truncate(Long.BYTES);
+    emptyWindow(bytes, lastAt, lastLength);
   }
 
   private void packGroup(byte[] bytes, int first, int end, int prefix) throws IOException {
@@ -312,10 +340,7 @@ public final class RowPacker {
     keys.plan(bytes, first, -1L >>> (Long.SIZE - (end - first)), prefix, shape.clear());
     if (isRecord[first]) {
       kind |= PageFormat.RECORDS;
-      flags.plan(first, puts, shape);
-      versions.plan(first, puts, shape);
-      times.plan(first, puts, shape);
-      sizes.plan(first, puts, shape);
+      numbers.plan(first, puts, shape);
       labels.plan(bytes, first, puts, 0, shape);
     }
     int listed = shape.size();
@@ -332,9 +357,7 @@ public final class RowPacker {
     boolean overflows = bit(state, PageFormat.OVERFLOWS) != 0;
     if (bit(state, PageFormat.DELETED) == 0) {
       if (isRecord[row]) {
-        listedEnd = versions.write(row, listed, flags.write(row, listed, listedEnd));
-        listedEnd = sizes.write(row, listed, times.write(row, listed, listedEnd));
-        listedEnd = labels.write(bytes, row, listed, listedEnd);
+        listedEnd = labels.write(bytes, row, listed, numbers.write(row, listed, listedEnd));
       }
       if (overflows) {
         Words.set(builder.tails, tailsEnd, (long) tails.length(row) << 32 | overflow.size());

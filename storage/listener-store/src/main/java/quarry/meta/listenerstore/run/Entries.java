@@ -20,6 +20,10 @@ public abstract class Entries implements AutoCloseable {
   long bookmark = UNMARKED;
 
   public byte[] key = NONE;
+
+  /** Where the key starts in its array. It is 0 except in {@link MergedEntries#toRewrite}. */
+  public int keyAt;
+
   public int keyLength;
   public boolean isDelete;
 
@@ -71,7 +75,7 @@ public abstract class Entries implements AutoCloseable {
   }
 
   public final boolean isBelow(byte[] other, int length) {
-    return Arrays.compareUnsigned(key, 0, keyLength, other, 0, length) < 0;
+    return Arrays.compareUnsigned(key, keyAt, keyAt + keyLength, other, 0, length) < 0;
   }
 
   // Storing a reference in an old object costs the collector a fence, so these two look first.

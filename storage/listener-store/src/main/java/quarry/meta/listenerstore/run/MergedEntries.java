@@ -2,6 +2,7 @@ package quarry.meta.listenerstore.run;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.namespace.store.Row.Prior;
 
@@ -29,8 +30,24 @@ public final class MergedEntries implements AutoCloseable {
   private boolean started;
 
   public MergedEntries(List<? extends Layer> newestFirst, byte @Nullable [] to, RunPages pages) {
+    this(newestFirst, layer -> layer.entries(to, pages), pages);
+  }
+
+  /** For a merge, which takes every row. The levels' entries are {@link UnpackedEntries}. */
+  public static MergedEntries toRewrite(List<? extends Layer> newestFirst, RunPages pages) {
+    return new MergedEntries(
+        newestFirst,
+        layer ->
+            layer instanceof Level level
+                ? new UnpackedEntries(level, pages)
+                : layer.entries(null, pages),
+        pages);
+  }
+
+  private MergedEntries(
+      List<? extends Layer> newestFirst, Function<Layer, Entries> walk, RunPages pages) {
     layers = new Entries[newestFirst.size()];
-    Arrays.setAll(layers, i -> newestFirst.get(i).entries(to, pages));
+    Arrays.setAll(layers, i -> walk.apply(newestFirst.get(i)));
     live = new int[layers.length];
     tied = new int[layers.length];
     Arrays.setAll(live, i -> i);
@@ -190,6 +207,7 @@ public final class MergedEntries implements AutoCloseable {
   private int compare(int first, int other) {
     Entries a = layers[first];
     Entries b = layers[other];
-    return Arrays.compareUnsigned(a.key, 0, a.keyLength, b.key, 0, b.keyLength);
+    return Arrays.compareUnsigned(
+        a.key, a.keyAt, a.keyAt + a.keyLength, b.key, b.keyAt, b.keyAt + b.keyLength);
   }
 }

@@ -6,10 +6,10 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.listenerstore.io.Folder;
-import quarry.meta.listenerstore.page.Group;
 import quarry.meta.listenerstore.page.PageFormat;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.listenerstore.page.RowPacker;
+import quarry.meta.listenerstore.page.UnpackedGroup;
 import quarry.meta.namespace.codec.Keys;
 import quarry.meta.namespace.store.Row.Prior;
 import quarry.meta.protocol.rows.Words;
@@ -108,20 +108,26 @@ public final class RunWriter {
   public void add(byte[] key, int keyLength, Prior prior, byte[] value, int valueLength)
       throws IOException {
     checkSizes(keyLength, valueLength);
-    packer.add(key, keyLength, prior, value, valueLength);
+    packer.add(key, 0, keyLength, prior, value, valueLength);
     deletes += valueLength == RowPacker.DELETE ? 1 : 0;
   }
 
   /** Adds a layer's current entry, with the prior that it has in the new run. */
   public void add(Entries entry, Prior prior) throws IOException {
-    int length = !entry.isDelete && entry.loadValue() ? entry.valueLength : RowPacker.DELETE;
-    add(entry.key, entry.keyLength, prior, entry.value, length);
+    if (entry instanceof UnpackedEntries level && level.rows.holdsWholeRecords()) {
+      packer.add(level.rows, level.row(), prior);
+    } else {
+      int length = !entry.isDelete && entry.loadValue() ? entry.valueLength : RowPacker.DELETE;
+      checkSizes(entry.keyLength, length);
+      packer.add(entry.key, entry.keyAt, entry.keyLength, prior, entry.value, length);
+    }
+    deletes += entry.isDelete ? 1 : 0;
   }
 
   /** See {@link RowPacker#copy}. */
-  public void copy(Group group) throws IOException {
-    packer.copy(group);
-    deletes += group.deletes();
+  public void copy(UnpackedGroup rows) throws IOException {
+    packer.copy(rows);
+    deletes += rows.group.deletes();
   }
 
   /** Ends a run of at least one entry. Its contents are then durable, but not its name. */
@@ -225,7 +231,7 @@ public final class RunWriter {
     int pageRows = Math.min(limits.pageRows(), entries.size());
     RowPacker pages = new RowPacker(pageRows, out, true, noteFirst);
     for (IndexEntry entry : entries) {
-      pages.add(entry.key(), entry.key().length, Prior.ABSENT, entry.value(), Long.BYTES);
+      pages.add(entry.key(), 0, entry.key().length, Prior.ABSENT, entry.value(), Long.BYTES);
     }
     pages.finish();
     return firsts;
