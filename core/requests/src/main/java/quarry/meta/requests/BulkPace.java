@@ -1,12 +1,13 @@
 package quarry.meta.requests;
 
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Lets large batches into the pipeline at an even pace. Default reads wait until their listener has
- * applied everything, and a listener has less CPU to spare than a voter. The pace does not depend
- * on any listener, so none can hold up writes. It does fall as the leader gets behind, with its
- * store or with ordinary writes. Not thread-safe.
+ * applied everything, and a listener has less CPU to spare than a voter. The pace falls as the
+ * leader gets behind, or most listeners do, but never below a floor, so no listener can stop
+ * writes. See journal/write-admission.md. Not thread-safe.
  */
 final class BulkPace {
   /**
@@ -15,7 +16,7 @@ final class BulkPace {
    * @param keysInFlight no batch goes in while this many keys are unanswered, so that the threads
    *     which read old records have time for other writes
    */
-  record Pace(long keysPerSecond, int keysInFlight) {}
+  record Pace(int keysPerSecond, int keysInFlight) {}
 
   /** A two-core listener keeps up with this, and 50 million keys take 200 s. */
   static final Pace ALONE = new Pace(250_000, 32_000);
@@ -34,6 +35,30 @@ final class BulkPace {
   /** Time that a late poll has lost is made up, as far as this. */
   private static final long CATCH_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
 
+  /** Listeners that are less far behind than this keep up. */
+  private static final long KEEPING_UP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** The pace is at its floor from this lag on, which is well short of the lag limit. */
+  private static final double FLOOR_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+  /** When listeners fall behind, they are taken to bear this share of the recent rate. */
+  private static final double CUT = 0.7;
+
+  /** While they keep up, they are tried with this much more at each look: 10% in a second. */
+  private static final double RAISE = 1.01;
+
+  /** The recent rate covers about this many looks. */
+  private static final int LOOKS = 5;
+
+  /** Reports are too late to steer by alone, so this is kept from one job to the next. */
+  private double bearablePerSecond = ALONE.keysPerSecond;
+
+  private long fleetLagNanos;
+  private double recentPerSecond;
+  private long keysSinceLook;
+  private long lookedNanos;
+  private long nextCutNanos;
+
   private int keysInFlight;
   private long nextNanos;
   private long sharedUntilNanos;
@@ -43,6 +68,8 @@ final class BulkPace {
 
   BulkPace(long nowNanos) {
     nextNanos = nowNanos;
+    lookedNanos = nowNanos;
+    nextCutNanos = nowNanos;
     sharedUntilNanos = nowNanos;
     countedSinceNanos = nowNanos;
   }
@@ -62,6 +89,27 @@ final class BulkPace {
     backlog = share;
   }
 
+  /** Takes what {@link FleetLag} has found. */
+  void onFleetLag(OptionalLong found, long nowNanos) {
+    double seen = (double) keysSinceLook * SECOND_NANOS / Math.max(1, nowNanos - lookedNanos);
+    recentPerSecond += (seen - recentPerSecond) / LOOKS;
+    keysSinceLook = 0;
+    lookedNanos = nowNanos;
+    long lagNanos = found.orElse(0);
+    if (found.isEmpty()) {
+      bearablePerSecond = ALONE.keysPerSecond;
+    } else if (lagNanos < KEEPING_UP_NANOS) {
+      bearablePerSecond = Math.min(ALONE.keysPerSecond, RAISE * bearablePerSecond);
+    } else if (lagNanos > fleetLagNanos && nowNanos - nextCutNanos >= 0) {
+      nextCutNanos = nowNanos + SECOND_NANOS;
+      // The rate may have fallen already, for this lag or for want of batches.
+      double before = Math.min(bearablePerSecond, pace(nowNanos).keysPerSecond);
+      bearablePerSecond =
+          Math.max(MIN_KEYS_PER_SECOND, CUT * Math.clamp(recentPerSecond, before / 2, before));
+    }
+    fleetLagNanos = lagNanos;
+  }
+
   /** Whether a batch may go in now. */
   boolean isDue(long nowNanos) {
     return isWaitingForTime(nowNanos) && nowNanos - nextNanos >= 0;
@@ -70,6 +118,7 @@ final class BulkPace {
   /** A batch has gone in. Call {@link #onAnswered} for it later. */
   void onTaken(int keys, long nowNanos) {
     keysInFlight += keys;
+    keysSinceLook += keys;
     long lateNanos = Math.min(nowNanos - nextNanos, CATCH_UP_NANOS);
     nextNanos = nowNanos - lateNanos + keys * SECOND_NANOS / keysPerSecond(nowNanos);
   }
@@ -88,7 +137,10 @@ final class BulkPace {
   }
 
   private long keysPerSecond(long nowNanos) {
-    return Math.max(MIN_KEYS_PER_SECOND, (long) (pace(nowNanos).keysPerSecond * (1 - backlog)));
+    double forLeader = pace(nowNanos).keysPerSecond * (1 - backlog);
+    double lag =
+        Math.max(0, fleetLagNanos - KEEPING_UP_NANOS) / (FLOOR_LAG_NANOS - KEEPING_UP_NANOS);
+    return Math.max(MIN_KEYS_PER_SECOND, (long) Math.min(forLeader, bearablePerSecond * (1 - lag)));
   }
 
   private Pace pace(long nowNanos) {

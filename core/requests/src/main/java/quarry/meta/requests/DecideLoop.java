@@ -3,6 +3,7 @@ package quarry.meta.requests;
 import static quarry.meta.namespace.write.WriteReplies.NOT_LEADER;
 
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -27,8 +28,11 @@ final class DecideLoop {
 
   private static final long MAX_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
-  /** The apply step wakes nobody when it has made room. */
-  private static final long FULL_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  /** How often the listeners' reports are looked at, while bulk writes wait. */
+  private static final long FLEET_LOOK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Neither the apply step nor the store wakes anybody when it has made room. */
+  private static final long HELD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   /** For what wakes nobody: a raise of the format level, or the end of the last read. */
   private static final long LOOK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -48,6 +52,10 @@ final class DecideLoop {
   private @Nullable WritePipeline pipeline;
   private long pauseEndNanos;
   private long tickNanos;
+  private long fleetLookNanos;
+
+  /** Runs on the core thread. */
+  private Runnable lookAtFleet = () -> {};
 
   DecideLoop(
       Supplier<Namespace> namespace,
@@ -65,6 +73,7 @@ final class DecideLoop {
     this.bulk = new BulkPace(clock.nanos());
     this.pauseEndNanos = clock.nanos();
     this.tickNanos = clock.nanos();
+    this.fleetLookNanos = clock.nanos();
   }
 
   void startEpoch(long epoch, Leadership leadership) {
@@ -72,6 +81,12 @@ final class DecideLoop {
     PipelineHost host = new LeaderPipelineHost(leadership, threads, clock, reads);
     pipeline = new WritePipeline(namespace.get(), host, limits);
     pipeline.lead(epoch);
+    FleetLag fleet = new FleetLag();
+    lookAtFleet =
+        () -> {
+          OptionalLong lagNanos = fleet.look(leadership.directory(), clock.nanos());
+          threads.decide(() -> bulk.onFleetLag(lagNanos, clock.nanos()));
+        };
   }
 
   void endEpoch() {
@@ -93,9 +108,10 @@ final class DecideLoop {
     }
     double fullness = (double) current.backlog() / admission.pipelineLimit();
     boolean hasRoom = fullness < 1;
+    double storeBacklog = namespace.get().storeBacklog();
     // Callers are answered on this thread, between the parts of a backlog. Otherwise they would sit
     // idle until all of it was decided, and then this thread would.
-    WriteAdmission.Part part = admission.takePart(hasRoom, now);
+    WriteAdmission.Part part = admission.takePart(hasRoom, storeBacklog, now);
     for (PendingWrite attempt : part.writes()) {
       if (attempt.isSingle()) {
         bulk.onSingleWrite(now);
@@ -107,8 +123,11 @@ final class DecideLoop {
             ? 0
             : Math.min(part.writes().size() * PAUSE_PER_WRITE_NANOS, MAX_PAUSE_NANOS);
     pauseEndNanos = now + pauseNanos;
-    if (hasRoom) {
-      submitBulk(current, fullness, now);
+    if (hasRoom && admission.hasBulk()) {
+      // Bulk writes slow down before the pipeline is full, and so leave its room to the others.
+      double behind = Math.max(2 * fullness - 1, admission.waitNanos() / BULK_YIELDS_NANOS);
+      bulk.onBacklog(Math.clamp(behind, storeBacklog, 1));
+      submitBulk(current, now);
     }
     long dueNanos = tickIfDue(current, now);
     reads.deliverResults();
@@ -122,18 +141,19 @@ final class DecideLoop {
       return pauseEndNanos;
     }
     boolean hasOrdinary = !admission.awaitWrite();
-    if (!hasRoom && (hasOrdinary || admission.hasBulk())) {
-      return now + FULL_POLL_NANOS;
-    } else if (hasOrdinary) {
-      return pauseEndNanos;
+    if (hasOrdinary) {
+      return part.writes().isEmpty() ? now + HELD_POLL_NANOS : pauseEndNanos;
+    } else if (!hasRoom && admission.hasBulk()) {
+      return now + HELD_POLL_NANOS;
     }
     return admission.hasBulk() ? bulk.deadlineOr(now, dueNanos) : dueNanos;
   }
 
-  /** Bulk writes slow down before the pipeline is full, and so leave its room to the others. */
-  private void submitBulk(WritePipeline current, double fullness, long nowNanos) {
-    double behind = Math.max(2 * fullness - 1, admission.waitNanos() / BULK_YIELDS_NANOS);
-    bulk.onBacklog(Math.clamp(behind, namespace.get().storeBacklog(), 1));
+  private void submitBulk(WritePipeline current, long nowNanos) {
+    if (nowNanos - fleetLookNanos >= 0) {
+      fleetLookNanos = nowNanos + FLEET_LOOK_NANOS;
+      threads.core(lookAtFleet);
+    }
     while (bulk.isDue(nowNanos)) {
       PendingWrite batch = admission.takeBulk();
       if (batch == null) {

@@ -1,10 +1,12 @@
 package quarry.meta.requests;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.LongConsumer;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.consensus.time.VoterClocks;
+import quarry.meta.consensus.wire.NodeInfo;
 
 /** What the {@link WritePath} needs from the voter that leads. */
 public interface Leadership {
@@ -21,6 +23,11 @@ public interface Leadership {
   default void noteOutdated(String caller, String reason) {}
 
   VoterClocks clocks();
+
+  /** See {@link VoterReplica#directory}. Called on the core thread. */
+  default List<NodeInfo> directory() {
+    return List.of();
+  }
 
   /** Why writes that add data must be refused; empty while the disks have room. Any thread. */
   default String spaceProblem() {

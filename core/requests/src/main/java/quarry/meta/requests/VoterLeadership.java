@@ -1,6 +1,7 @@
 package quarry.meta.requests;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
@@ -9,6 +10,7 @@ import java.util.function.Supplier;
 import quarry.meta.consensus.Clock;
 import quarry.meta.consensus.replica.VoterReplica;
 import quarry.meta.consensus.time.VoterClocks;
+import quarry.meta.consensus.wire.NodeInfo;
 
 /**
  * A voter's {@link Leadership}, or a pretence of it. Both are of one class, since the JVM would
@@ -24,6 +26,7 @@ public final class VoterLeadership implements Leadership {
   private final LongSupplier historyId;
   private final BiConsumer<String, String> outdated;
   private final VoterClocks clocks;
+  private final Supplier<List<NodeInfo>> directory;
   private final Supplier<String> spaceProblem;
 
   public VoterLeadership(
@@ -34,6 +37,7 @@ public final class VoterLeadership implements Leadership {
         () -> voter.gate().historyId(),
         outdated,
         voter.clocks(),
+        voter::directory,
         spaceProblem);
   }
 
@@ -43,12 +47,14 @@ public final class VoterLeadership implements Leadership {
       LongSupplier historyId,
       BiConsumer<String, String> outdated,
       VoterClocks clocks,
+      Supplier<List<NodeInfo>> directory,
       Supplier<String> spaceProblem) {
     this.proposer = proposer;
     this.formatLevel = formatLevel;
     this.historyId = historyId;
     this.outdated = outdated;
     this.clocks = clocks;
+    this.directory = directory;
     this.spaceProblem = spaceProblem;
   }
 
@@ -66,6 +72,7 @@ public final class VoterLeadership implements Leadership {
         () -> 0,
         (_, _) -> {},
         new VoterClocks("", clock),
+        List::of,
         spaceProblem);
   }
 
@@ -92,6 +99,11 @@ public final class VoterLeadership implements Leadership {
   @Override
   public VoterClocks clocks() {
     return clocks;
+  }
+
+  @Override
+  public List<NodeInfo> directory() {
+    return directory.get();
   }
 
   @Override

@@ -45,6 +45,7 @@ final class WriteAdmission {
   private final List<PendingWrite> exempt = new ArrayList<>();
   private final WriteLines ordinary;
   private final WriteLines bulk;
+  private final StorePace storePace;
   private boolean isAwaited = true;
 
   /**
@@ -53,6 +54,7 @@ final class WriteAdmission {
   WriteAdmission(WriteLimits limits, Clock clock, Runnable wake) {
     this.clock = clock;
     this.wake = wake;
+    this.storePace = new StorePace(clock.nanos());
     this.ordinary = new WriteLines(limits.waitingWork(), ORDINARY_WAIT_NANOS, clock.nanos());
     this.bulk = new WriteLines(limits.waitingWork(), BULK_WAIT_NANOS, clock.nanos());
   }
@@ -101,14 +103,24 @@ final class WriteAdmission {
     return Math.max(MIN_PIPELINE_WORK, ordinary.workIn(PIPELINE_NANOS));
   }
 
-  /** Takes the exempt writes, and if the pipeline has room, the next ordinary ones. */
-  synchronized Part takePart(boolean hasRoom, long nowNanos) {
+  /**
+   * Takes the exempt writes, and if the pipeline and the store can take them, the next ordinary
+   * ones.
+   *
+   * @param storeBacklog from 0 to 1
+   */
+  synchronized Part takePart(boolean hasRoom, double storeBacklog, long nowNanos) {
     List<PendingWrite> part = new ArrayList<>(exempt);
     exempt.clear();
     long work = 0;
-    while (hasRoom && work < WORK_PER_PART && !ordinary.isEmpty()) {
-      part.add(ordinary.take());
-      work += part.getLast().work();
+    if (storePace.isDue(storeBacklog, ordinary.perSecond(), nowNanos)) {
+      while (hasRoom && work < WORK_PER_PART && !ordinary.isEmpty()) {
+        part.add(ordinary.take());
+        work += part.getLast().work();
+      }
+      storePace.onTaken(work, nowNanos);
+    } else if (!ordinary.isEmpty()) {
+      storePace.onHeld(nowNanos);
     }
     ordinary.sample(nowNanos);
     bulk.sample(nowNanos);

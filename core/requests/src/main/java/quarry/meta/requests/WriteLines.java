@@ -138,7 +138,11 @@ final class WriteLines {
     }
   }
 
-  /** What the leader works off in this time, while writes wait. */
+  /** What the leader works off while writes wait. */
+  double perSecond() {
+    return perSecond;
+  }
+
   long workIn(long nanos) {
     return (long) (perSecond * secondsOf(nanos));
   }

@@ -2,6 +2,7 @@ package quarry.meta.requests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
+import static org.assertj.core.api.Assertions.offset;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
@@ -37,6 +38,7 @@ class WriteAdmissionTest implements Clock {
   private final Map<String, Tally> tallies = new HashMap<>();
   private long nowMs;
   private long credit;
+  private double storeBacklog;
   private final WriteAdmission admission = new WriteAdmission(WriteLimits.DEFAULT, this, () -> {});
 
   @ParameterizedTest
@@ -76,7 +78,7 @@ class WriteAdmissionTest implements Clock {
     assertThat(admission.hasRoomFor("", 1, false)).isFalse();
     PendingWrite other = write("", 2, 1);
     assertThat(admission.offer(other)).isTrue();
-    assertThat(admission.takePart(true, nanos()).writes()).contains(other);
+    assertThat(admission.takePart(true, 0, nanos()).writes()).contains(other);
   }
 
   @Test
@@ -90,15 +92,38 @@ class WriteAdmissionTest implements Clock {
   }
 
   @Test
+  void aStoreThatIsFarBehindGetsTheTimeOfAFloodButNotOfAModestLoad() {
+    assertThat(keysPerMsAt(2 * KEYS_PER_MS, 0.3, 15)).isEqualTo(KEYS_PER_MS, offset(1.0));
+    assertThat(keysPerMsAt(2 * KEYS_PER_MS, 1, 10)).isEqualTo(KEYS_PER_MS / 2.0, offset(1.0));
+    assertThat(keysPerMsAt(2 * KEYS_PER_MS, 0, 3)).isEqualTo(KEYS_PER_MS, offset(1.0));
+    keysPerMsAt(2, 0, 10);
+    assertThat(keysPerMsAt(15, 1, 10)).isEqualTo(15, offset(0.1));
+  }
+
+  /** Returns the rate of the last two seconds. */
+  private double keysPerMsAt(int offeredPerMs, double backlog, int seconds) {
+    storeBacklog = backlog;
+    for (int left = seconds * 1000; left > 0; left--) {
+      if (left == 2000) {
+        tallies.clear();
+      }
+      offer("job", 1, offeredPerMs / 2);
+      offer("job", 1, offeredPerMs - offeredPerMs / 2);
+      work();
+    }
+    return tally("job").doneKeys / 2000.0;
+  }
+
+  @Test
   void aLineThatStandsStillIsClosedAndLosesNothing() {
     PendingWrite first = write("job", 1, 1);
     assertThat(admission.offer(first)).isTrue();
     nowMs += 1000;
 
-    assertThat(admission.takePart(false, nanos()).writes()).isEmpty();
+    assertThat(admission.takePart(false, 0, nanos()).writes()).isEmpty();
     assertThat(admission.waitNanos()).isEqualTo(nanos());
     assertThat(admission.offer(write("job", 1, 1))).isFalse();
-    assertThat(admission.takePart(true, nanos()).writes()).containsExactly(first);
+    assertThat(admission.takePart(true, 0, nanos()).writes()).containsExactly(first);
     assertThat(admission.isCrowded()).isFalse();
     assertThat(admission.waitNanos()).isZero();
   }
@@ -112,14 +137,14 @@ class WriteAdmissionTest implements Clock {
     PendingWrite admin = new PendingWrite("admin", new ResetTimeOp(), _ -> {});
 
     assertThat(admission.offer(admin)).isTrue();
-    assertThat(admission.takePart(false, nanos()).writes()).containsExactly(admin);
+    assertThat(admission.takePart(false, 0, nanos()).writes()).containsExactly(admin);
   }
 
   @Test
   void batchesThatWaitTakeNoRoomFromOtherWrites() {
     PendingWrite batch = write("job", 1, 1000);
     while (admission.offer(batch)) {
-      assertThat(admission.takePart(true, nanos()).writes()).isEmpty();
+      assertThat(admission.takePart(true, 0, nanos()).writes()).isEmpty();
     }
 
     assertThat(admission.offer(write("job", 1, 1))).isTrue();
@@ -178,7 +203,7 @@ class WriteAdmissionTest implements Clock {
   private void work() {
     nowMs++;
     credit = Math.min(KEYS_PER_MS, credit + KEYS_PER_MS);
-    for (PendingWrite write : admission.takePart(credit > 0, nanos()).writes()) {
+    for (PendingWrite write : admission.takePart(credit > 0, storeBacklog, nanos()).writes()) {
       credit -= write.work();
       write.done().accept(Reply.getDefaultInstance());
     }

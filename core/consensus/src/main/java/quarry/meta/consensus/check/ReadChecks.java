@@ -105,6 +105,11 @@ public final class ReadChecks {
     return now - lastAnsweredNanos;
   }
 
+  /** How long the oldest answered check has waited for its entry to be applied, or 0. */
+  public long behindNanos(long now) {
+    return unconfirmed.isEmpty() ? 0 : now - unconfirmed.getFirst().nanos();
+  }
+
   /** Sets what this node, while it leads, tells askers of its machine's load. */
   public void setBusy(boolean busy) {
     responder.setBusy(busy);

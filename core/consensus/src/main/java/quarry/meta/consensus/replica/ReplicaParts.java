@@ -1,5 +1,7 @@
 package quarry.meta.consensus.replica;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.util.concurrent.TimeUnit;
 import quarry.meta.consensus.DiskAllowance;
 import quarry.meta.consensus.HashChain;
@@ -207,6 +209,8 @@ final class ReplicaParts {
         info.setLast(host.log().last())
             .setLastHistoryId(applier.applied().getMembership().getHistory().getId());
       }
+      long behindNanos = checks.behindNanos(host.clock().nanos());
+      info.setBehindMs(Math.clamp(NANOSECONDS.toMillis(behindNanos), 0, Integer.MAX_VALUE));
       catchUp.describe(info);
       info.setZone(settings.zone());
       if (ranges.getSerializedSize() > 0) {

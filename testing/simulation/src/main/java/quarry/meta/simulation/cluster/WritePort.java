@@ -1,10 +1,12 @@
 package quarry.meta.simulation.cluster;
 
 import com.google.protobuf.ByteString;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import quarry.meta.consensus.latency.OldRecordWaits;
 import quarry.meta.consensus.time.VoterClocks;
+import quarry.meta.consensus.wire.NodeInfo;
 import quarry.meta.namespace.write.DisplacedRecords;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
@@ -182,6 +184,11 @@ final class WritePort implements WritePath.Threads, Leadership {
   @Override
   public VoterClocks clocks() {
     return node.voter().clocks();
+  }
+
+  @Override
+  public List<NodeInfo> directory() {
+    return node.voter().directory();
   }
 
   private long readDelay() {
