@@ -40,6 +40,8 @@ class SlowReadTest {
         .forEach(key -> node.pipeline.submit(request(put(key, "e")), replies::add));
     node.pipeline.poll();
     assertThat(node.reads).hasSize(1);
+    node.reads.removeFirst().run();
+    assertThat(node.reads).as("for the row that was declined").hasSize(1);
     List<Runnable> hasRead = node.readAndHold();
 
     finish(hasRead.subList(0, 1));

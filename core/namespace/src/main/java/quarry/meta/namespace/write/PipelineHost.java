@@ -12,7 +12,7 @@ import quarry.meta.protocol.ClockWitness;
 public interface PipelineHost {
   /**
    * Runs a task that may wait for the disk, and must not hold up the next. The pipeline bounds
-   * their number; none is refused.
+   * their number; none is refused. Such a task may start others.
    */
   void runRead(Runnable task);
 

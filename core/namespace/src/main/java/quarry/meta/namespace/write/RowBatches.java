@@ -11,16 +11,17 @@ import quarry.meta.namespace.store.RowReceiver;
 /**
  * Reads the rows of many writes in one task, since a thread's sleep costs more than a read of the
  * disk. No row waits for another's disk read: each comes back when it has been read, and one that
- * the store cannot read that way comes back unread. On the pipeline's thread.
+ * the store cannot read that way gets a task of its own. On the pipeline's thread.
  */
 final class RowBatches {
-  /** A row that a write waits for. One of its methods is called, once, on the pipeline's thread. */
+  /** A row that a write waits for. It is either read here, or asked to be read alone. */
   interface Wanted {
     RowRead row();
 
-    /** Its size has been added to the {@link OldRecordBytes}. */
+    /** On the pipeline's thread. Its size has been added to the {@link OldRecordBytes}. */
     void onRead();
 
+    /** On any thread. */
     void readAlone();
   }
 
@@ -57,7 +58,7 @@ final class RowBatches {
   private void read(List<Wanted> batch) {
     try (NamespaceView view = state.views().acquire()) {
       if (view == null) {
-        host.runOnPipeline(() -> batch.forEach(Wanted::readAlone));
+        batch.forEach(Wanted::readAlone);
         return;
       }
       List<RowKey> keys = batch.stream().map(wanted -> wanted.row().key).toList();
@@ -81,18 +82,20 @@ final class RowBatches {
     @Override
     public void onRow(int place, byte @Nullable [] value) {
       // A row that is read alone knows whether its write may take memory that is short.
-      if (!old.isFull()) {
-        RowRead row = batch.get(place).row();
-        row.set(value);
-        state.rowCache().fill(row.key, value, index);
-        old.add(row.storedBytes());
+      if (old.isFull()) {
+        onDeclined(place);
+        return;
       }
+      RowRead row = batch.get(place).row();
+      row.set(value);
+      state.rowCache().fill(row.key, value, index);
+      old.add(row.storedBytes());
       told.add(batch.get(place));
     }
 
     @Override
     public void onDeclined(int place) {
-      told.add(batch.get(place));
+      batch.get(place).readAlone();
     }
 
     @Override
@@ -104,16 +107,8 @@ final class RowBatches {
       if (!told.isEmpty()) {
         List<Wanted> some = told;
         told = new ArrayList<>();
-        host.runOnPipeline(() -> some.forEach(RowBatches::onTold));
+        host.runOnPipeline(() -> some.forEach(Wanted::onRead));
       }
-    }
-  }
-
-  private static void onTold(Wanted wanted) {
-    if (wanted.row().isRead) {
-      wanted.onRead();
-    } else {
-      wanted.readAlone();
     }
   }
 }

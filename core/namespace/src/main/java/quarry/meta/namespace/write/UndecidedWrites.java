@@ -100,8 +100,7 @@ final class UndecidedWrites {
 
     @Override
     public void readAlone() {
-      host.runRead(task(write, mayStop, view -> row.load(state.rowCache(), view)));
-      onArrived(write);
+      host.runRead(() -> run(write, mayStop, view -> row.load(state.rowCache(), view)));
     }
   }
 
@@ -346,7 +345,7 @@ final class UndecidedWrites {
     }
     if (missing.size() < PendingWrite.MIN_BULK_KEYS) {
       for (RowRead row : missing) {
-        write.awaited++;
+        awaitRead(write);
         batches.add(new WantedRow(write, row, mayStop));
       }
     } else {
@@ -377,24 +376,31 @@ final class UndecidedWrites {
 
   /** Takes a read that returns how many bytes of records it has read. */
   private Runnable task(Write write, boolean mayStop, ToLongFunction<NamespaceView> read) {
+    awaitRead(write);
+    return () -> run(write, mayStop, read);
+  }
+
+  private void awaitRead(Write write) {
     write.awaited++;
     readingWork += write.unfinishedReads++ == 0 ? ordinaryWork(write) : 0;
-    return () -> {
-      Long bytes = null;
-      try (NamespaceView view = state.views().acquire()) {
-        if (view != null && !(mayStop && old.isFull())) {
-          bytes = read.applyAsLong(view);
-          old.add(bytes);
-        }
-      } finally {
-        Long result = bytes;
-        host.runOnPipeline(() -> onRead(write, result));
-      }
-    };
   }
 
   private static long ordinaryWork(Write write) {
     return write.attempt.isBulk() ? 0 : write.attempt.weight();
+  }
+
+  /** On a reading thread. */
+  private void run(Write write, boolean mayStop, ToLongFunction<NamespaceView> read) {
+    Long bytes = null;
+    try (NamespaceView view = state.views().acquire()) {
+      if (view != null && !(mayStop && old.isFull())) {
+        bytes = read.applyAsLong(view);
+        old.add(bytes);
+      }
+    } finally {
+      Long result = bytes;
+      host.runOnPipeline(() -> onRead(write, result));
+    }
   }
 
   private void onRead(Write write, @Nullable Long bytes) {

@@ -15,7 +15,7 @@ import quarry.meta.storage.rocks.lookup.TableLookups;
  * holds its own, where no lock guards it: 1.25 bytes a key, of any length. Indexes grow with the
  * keys' length, so they are in parts, and a table holds only the list of those. The parts are in a
  * bounded cache, which takes no rows and so is only as full as the indexes make it. Parts that do
- * not fit are read from the file.
+ * not fit are read from the file. {@link TableLookups} copies both into the room that is left.
  *
  * <p>Filters cannot give way, and past a container's limit the kernel would end the process without
  * a word. So as it grows this warns, then asks for no new keys, and last refuses to open.

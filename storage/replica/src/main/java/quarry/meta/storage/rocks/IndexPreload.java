@@ -29,6 +29,10 @@ final class IndexPreload implements AutoCloseable {
             Thread.ofPlatform().name("index-preload").daemon()::start);
   }
 
+  CompletableFuture<?> ended() {
+    return ended;
+  }
+
   @Override
   public void close() {
     closed = true;

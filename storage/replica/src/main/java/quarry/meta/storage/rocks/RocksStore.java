@@ -91,8 +91,8 @@ public final class RocksStore implements DiskStore {
     this.preload = opened.readOnly() ? null : new IndexPreload(db, opened.options());
     this.compaction = new CompactionPace(db, opened.limiter());
     this.lookups = new TableLookups(db, indexes);
-    if (!opened.readOnly()) {
-      lookups.start();
+    if (preload != null) {
+      lookups.start(preload.ended());
     }
     this.writer = new BatchWriter(db, opened.options(), lookups);
     this.recent = new WriteBehind(writtenRows(), store.batchBytes(), this::writeBatch);

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -290,7 +291,7 @@ class TableLookupsTest {
                 return roomForRows;
               }
             });
-    lookups.start();
+    lookups.start(CompletableFuture.completedFuture(true));
     writer = new BatchWriter(db, opened.options(), lookups);
   }
 

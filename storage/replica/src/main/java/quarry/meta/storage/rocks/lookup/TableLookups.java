@@ -3,6 +3,7 @@ package quarry.meta.storage.rocks.lookup;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -100,12 +101,15 @@ public final class TableLookups implements AutoCloseable {
     this.room = room;
   }
 
-  /** Call it before the first write. Tables are loaded in the background. */
+  /**
+   * Call it before the first write. Tables are loaded in the background, once the {@link Room} is
+   * known.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // It runs until the thread is closed.
-  public void start() {
+  public void start(CompletableFuture<?> roomIsKnown) {
     isOn = RocksFunctions.areExported();
     if (isOn) {
-      refresh(0);
+      follower.execute(roomIsKnown::join);
       follower.scheduleWithFixedDelay(this::follow, 0, PERIOD_MS, TimeUnit.MILLISECONDS);
     }
   }
