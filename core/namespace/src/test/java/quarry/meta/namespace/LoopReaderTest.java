@@ -35,6 +35,7 @@ import quarry.meta.protocol.budget.ConnectionBudget;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.call.FairShare;
 import quarry.meta.protocol.call.LocalCall;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.ListBuckets;
 import quarry.meta.protocol.wire.ListObjects;
@@ -55,6 +56,7 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
   private Reads reads = node.namespace.reads();
   private boolean isDeferred = true;
   private boolean batchesLackPages;
+  private boolean lacksAll;
   private long nanos;
   private @Nullable Reply refusal;
   private @Nullable StoreException damage;
@@ -265,6 +267,31 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
     assertThat(failures).isEmpty();
   }
 
+  /** These reads have no connection's share, as over JSON and S3. */
+  @Test
+  void behindASlowDiskFurtherReadsAreRefusedAtOnceButNotAModestCredentials() {
+    lacksAll = true;
+    List<Reply> replies = new ArrayList<>();
+    IntStream.range(0, 1000).forEach(_ -> read(Requests.stat("d0/0"), replies::add));
+    tasks.removeFirst().run();
+    nanos += Duration.ofMillis(100).toNanos();
+    ConnectionBudget modest =
+        new Budget(BudgetLimits.of(1 << 30, 1024)).open("address", new IdleConnection());
+    modest.admitClient("modest");
+
+    read(Requests.stat("d0/0"), replies::add);
+    reader.add(new LocalCall(Requests.stat("d0/0"), modest, null, replies::add).deferred(), null);
+    tasks.removeLast().run();
+
+    assertThat(replies).extracting(Reply::getCause).containsExactly(Cause.OVERLOADED);
+    lacksAll = false;
+    while (!tasks.isEmpty()) {
+      tasks.removeFirst().run();
+    }
+    assertThat(Collections.frequency(replies, node.read(Requests.stat("d0/0")))).isEqualTo(1001);
+    node.namespace.close();
+  }
+
   @Test
   void credentialsWithOneConnectionEachShareTheDisk() {
     assertThat(hogsReadsForEachOfAnothers(1)).isLessThan(2);
@@ -406,7 +433,7 @@ class LoopReaderTest implements LoopReader.Host, Fetcher {
     }
 
     boolean lacks() {
-      incomplete |= random.nextInt(5) == 0;
+      incomplete |= lacksAll || random.nextInt(5) == 0;
       return incomplete;
     }
 

@@ -1,9 +1,9 @@
 package quarry.meta.requests;
 
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.call.Call;
+import quarry.meta.protocol.call.WaitLimit;
 import quarry.meta.protocol.wire.Reply;
 
 /**
@@ -14,8 +14,7 @@ import quarry.meta.protocol.wire.Reply;
  * on the loop.
  */
 final class LoadShedder {
-  /** Half of the time after which the client library takes a node to be overloaded. */
-  static final long MAX_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long MAX_WAIT_NANOS = WaitLimit.MAX_WAIT_NANOS;
 
   static final int ANSWERS_PER_REFUSAL = 10;
 
@@ -27,8 +26,7 @@ final class LoadShedder {
   /** Pays for the refusal of the heaviest batch. */
   private static final long MAX_CREDIT = 1 << 17;
 
-  private static final Reply LATE =
-      Replies.overloaded("this node has more reads than it can answer");
+  static final Reply LATE = Replies.overloaded("this node has more reads than it can answer");
 
   private final RequestCounters counters;
 

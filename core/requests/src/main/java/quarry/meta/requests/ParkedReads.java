@@ -61,7 +61,7 @@ final class ParkedReads {
     Verdict verdict = follows ? Verdict.WAIT : judge(read);
     long delay = verdict == Verdict.REFUSE ? refusals.delayNanos(loop.nanos()) : 0;
     if (delay > 0) {
-      loop.schedule(() -> refuse(read, Freshness.LAGGING), delay);
+      refuseAfter(delay, read, Freshness.LAGGING);
       return;
     }
     if (settle(read, verdict)) {
@@ -149,6 +149,19 @@ final class ParkedReads {
     // The node may have begun to serve since the verdict, and only a check shows it to be current.
     boolean isChecked = read.ticket() <= gate.confirmedTicket();
     return isChecked && HistoryGuard.differ(read, gate) ? HistoryGuard.OTHER : Replies.INDEX_AHEAD;
+  }
+
+  /** Refuses a read that has just arrived, at a pace that leaves the loop time for other work. */
+  void refuseForLoad(Call read, Reply refusal) {
+    refuseAfter(refusals.delayForLoadNanos(loop.nanos()), read, refusal);
+  }
+
+  private void refuseAfter(long nanos, Call read, Reply refusal) {
+    if (nanos == 0) {
+      refuse(read, refusal);
+    } else {
+      loop.schedule(() -> refuse(read, refusal), nanos);
+    }
   }
 
   void refuse(Call read, Reply refusal) {

@@ -1,11 +1,15 @@
 package quarry.meta.requests;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import quarry.meta.protocol.call.WaitLimit;
 
 /**
- * How fast a voter answers stats and lists. There is no limit until its entries take much longer to
- * be applied than they did without reads. The rate then falls until they are quick again. See
- * journal/many-clients.md. Thread-safe.
+ * How many reads a voter takes: what its writes leave. There is no limit until writes take much
+ * longer than they did without reads. The rate then falls until they are quick again. See
+ * journal/reads-under-overload.md. Thread-safe.
  */
 public final class ReadAllowance {
   /** In stats a second. So light a load is no cause of slow commits. */
@@ -13,30 +17,37 @@ public final class ReadAllowance {
 
   static final long PERIOD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** Writes count as harmed above twice their usual time plus this. */
+  private static final long SLACK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   /**
-   * Commits count as harmed above twice their usual time plus this. Reads that are held back pile
-   * up in their clients and then fail, so writes must first be losing as much as a read may wait.
+   * In a cluster without listeners a refused read has nowhere to go, so writes must first be losing
+   * as much as a read may wait.
    */
-  private static final long SLACK_NANOS = LoadShedder.MAX_WAIT_NANOS;
+  private static final long SLACK_WITHOUT_LISTENERS_NANOS = WaitLimit.MAX_WAIT_NANOS;
 
   private static final long FIRST_USUAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** Time that was not used is made up, as far as this. */
-  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** Time that was not used is made up, as far as a refused client's longest pause. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** One slow sync or collection says nothing about reads. */
-  private static final int SLOW_PERIODS = 2;
+  private static final int SLOW_PERIODS = 3;
 
   private static final double FALL = 0.7;
   private static final double RISE = 1.1;
   private static final double NO_LIMIT = Double.POSITIVE_INFINITY;
 
   private final int minRate;
+  private final BooleanSupplier seesListeners;
 
   // Guarded by this.
   private double rate = NO_LIMIT;
   private long freeAt;
   private long admittedWork;
+
+  /** The work of this period, counted only under a limit. */
+  private final Map<String, Long> workByCredential = new HashMap<>();
 
   // Used only on the core thread.
   private long periodAt;
@@ -47,13 +58,24 @@ public final class ReadAllowance {
   private long usualNanos = FIRST_USUAL_NANOS;
   private int slowPeriods;
 
-  public ReadAllowance(int minRate, long nowNanos) {
+  /** Listeners that have all died are in no directory. */
+  private boolean hasHadListeners;
+
+  /**
+   * @param seesListeners asked on the core thread
+   */
+  public ReadAllowance(int minRate, BooleanSupplier seesListeners, long nowNanos) {
+    this.seesListeners = seesListeners;
     this.minRate = minRate;
     this.periodAt = nowNanos;
   }
 
-  /** Times one entry at a time. Called on the core thread after each poll. */
-  public void observe(long lastIndex, long appliedIndex, long now) {
+  /**
+   * Times one entry at a time. Called on the core thread after each poll.
+   *
+   * @param writesWaitNanos how long writes now wait before a leader takes them up
+   */
+  public void observe(long lastIndex, long appliedIndex, long writesWaitNanos, long now) {
     if (timedIndex != 0 && (appliedIndex >= timedIndex || lastIndex < timedIndex)) {
       sumNanos += now - timedAt;
       samples++;
@@ -64,29 +86,41 @@ public final class ReadAllowance {
       timedAt = now;
     }
     if (now - periodAt >= PERIOD_NANOS) {
-      endPeriod(samples > 0 ? sumNanos / samples : timedIndex != 0 ? now - timedAt : 0, now);
+      hasHadListeners = hasHadListeners || seesListeners.getAsBoolean();
+      long commitNanos = samples > 0 ? sumNanos / samples : timedIndex != 0 ? now - timedAt : 0;
+      endPeriod(commitNanos, writesWaitNanos, now);
       periodAt = now;
       sumNanos = 0;
       samples = 0;
     }
   }
 
-  /** Books a read's work, and returns how long it must wait; or -1 if that would be too long. */
-  synchronized long book(int work, long maxWaitNanos, long now) {
-    freeAt = rate == NO_LIMIT ? now : freeAt;
-    long waitNanos = Math.max(0, freeAt - now);
-    if (waitNanos > maxWaitNanos) {
-      return -1;
+  /** Books a read's work, or returns false if it must be refused. */
+  synchronized boolean take(String credential, int work, long now) {
+    if (rate == NO_LIMIT) {
+      freeAt = now;
+    } else if (freeAt - now <= 0 || isModest(credential, work)) {
+      workByCredential.merge(credential, (long) work, Long::sum);
+      freeAt = now + Math.max(freeAt - now, -BURST_NANOS) + (long) (work * 1e9 / rate);
+    } else {
+      return false;
     }
     admittedWork += work;
-    freeAt = now + Math.max(freeAt - now, -BURST_NANOS) + (long) (work * 1e9 / rate);
-    return waitNanos;
+    return true;
   }
 
-  private synchronized void endPeriod(long commitNanos, long now) {
+  /** A credential is not refused for what others ask, unless it has had about an equal share. */
+  private boolean isModest(String credential, int work) {
+    double share = rate * PERIOD_NANOS / 1e9 / (workByCredential.size() + 2);
+    return workByCredential.getOrDefault(credential, 0L) + work <= share;
+  }
+
+  private synchronized void endPeriod(long commitNanos, long writesWaitNanos, long now) {
     double served = Math.min(rate, admittedWork * 1e9 / (now - periodAt));
     admittedWork = 0;
-    boolean isSlow = commitNanos > 2 * usualNanos + SLACK_NANOS;
+    workByCredential.clear();
+    long slackNanos = hasHadListeners ? SLACK_NANOS : SLACK_WITHOUT_LISTENERS_NANOS;
+    boolean isSlow = writesWaitNanos + commitNanos > 2 * usualNanos + slackNanos;
     if (commitNanos > 0 && (served <= minRate || commitNanos < usualNanos)) {
       // Capped, so that an election does not become the measure.
       usualNanos += (Math.min(commitNanos, 3 * usualNanos) - usualNanos) / 16;

@@ -3,6 +3,7 @@ package quarry.meta.requests;
 import static java.util.Objects.requireNonNull;
 
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.consensus.check.ReadGate;
 import quarry.meta.namespace.read.LoopReader;
@@ -21,16 +22,17 @@ import quarry.meta.protocol.wire.Request;
  * except for {@link #wake}.
  *
  * <ol>
+ *   <li>A voter refuses the reads that its {@link ReadAllowance} has no room for.
  *   <li>Every read waits until the node is fresh enough for it ({@link ParkedReads}).
  *   <li>A read that the loop itself answers waits for its credential's turn ({@link LoopTurns}).
- *       Most then run at once. Under overload the {@link LoadShedder} refuses some. On a voter such
- *       a read waits for the {@link ReadAllowance} instead.
+ *       Most then run at once. Under overload the {@link LoadShedder} refuses some.
  *   <li>Any other read waits for a place in its connection's {@link FairShare}. So does a read on
- *       the loop if the disk is behind, or its reply may be large.
+ *       the loop if the disk is behind, or its reply may be large. A quick read that would wait
+ *       long is refused.
  *   <li>A read whose reply may be large waits for memory to be reserved for that.
  * </ol>
  *
- * <p>A batch takes the first two steps as one call. A read that needs a later step leaves its
+ * <p>A batch takes the first three steps as one call. A read that needs a later step leaves its
  * batch.
  */
 public final class ReadScheduler {
@@ -40,7 +42,7 @@ public final class ReadScheduler {
    *
    * @param onLoop answers a listener's quick reads; null on a voter
    * @param workers answers any read of the store on another thread
-   * @param allowance bounds a voter's quick reads
+   * @param allowance bounds a voter's reads
    */
   public record Readers(
       @Nullable LoopReader onLoop,
@@ -49,20 +51,24 @@ public final class ReadScheduler {
       ReadAllowance allowance) {
     /** With an allowance that watches no commits, and so sets no limit. */
     public Readers(@Nullable LoopReader onLoop, Consumer<Call> workers, ChangeFeed changes) {
-      this(onLoop, workers, changes, new ReadAllowance(ReadAllowance.MIN_RATE, 0));
+      this(onLoop, workers, changes, new ReadAllowance(ReadAllowance.MIN_RATE, () -> false, 0));
     }
   }
 
   /** Behind this many, a quick read holds up its connection, which costs less than refusals. */
   static final int CROWDED_READS = ParkedReads.MAX_PARKED / 8;
 
+  private static final Reply WRITES_COME_FIRST =
+      Replies.overloaded("this voter has more reads than it can answer without slowing writes");
+
+  private final Loop loop;
   private final ReadGate gate;
   private final Readers readers;
   private final ParkedReads parked;
   private final LoopTurns turns;
-  private final PacedReads paced;
 
   // Made once, so that scheduling a read allocates nothing.
+  private final LongSupplier clock;
   private final Call.Condition withinLagLimit;
   private final Call.ReplyFilter tellHistory;
   private final Consumer<Call> toChanges;
@@ -79,7 +85,9 @@ public final class ReadScheduler {
    */
   public ReadScheduler(
       Loop loop, ReadGate gate, Runnable requestCheck, Readers readers, RequestCounters counters) {
+    this.loop = loop;
     this.gate = gate;
+    this.clock = loop::nanos;
     this.readers = readers;
     this.parked = new ParkedReads(loop, gate, requestCheck, this::onFresh, counters);
     this.turns = new LoopTurns(loop, new LoadShedder(counters), this::onTurn);
@@ -88,7 +96,6 @@ public final class ReadScheduler {
     this.toChanges =
         afterShareAndRoom(call -> readers.changes().read(call.request(), call::finish, loop));
     this.toWorkers = afterShareAndRoom(this::startOnWorker);
-    this.paced = new PacedReads(loop, readers.allowance(), call -> call.split(toWorkers), counters);
     this.toLoopWithRoom = afterShareAndRoom(call -> loopReader().add(call, null));
     this.toLoop = call -> loopReader().add(call, toLoopWithRoom);
   }
@@ -107,6 +114,32 @@ public final class ReadScheduler {
       parked.refuse(call, Freshness.LAGGING);
       return;
     }
+    if (readers.onLoop() != null || isWithinAllowance(call)) {
+      awaitCheck(call);
+    } else {
+      yieldToWrites(call);
+    }
+  }
+
+  /**
+   * A connection that asks for one thing at a time is only slowed, whoever shares its credential.
+   */
+  private void yieldToWrites(Call call) {
+    FairShare share = call.share();
+    if (share == null || call.size() > 1 || share.isYielding()) {
+      parked.refuseForLoad(call, WRITES_COME_FIRST);
+      return;
+    }
+    share.setYielding(true);
+    loop.schedule(
+        () -> {
+          share.setYielding(false);
+          call.resume(this::awaitCheck);
+        },
+        ReadAllowance.PERIOD_NANOS);
+  }
+
+  private void awaitCheck(Call call) {
     call.requireCurrent(Freshness.ticketFor(call, gate), withinLagLimit);
     call.holdInput(
         call.operation().isQuick()
@@ -117,6 +150,13 @@ public final class ReadScheduler {
   /** Called on the core thread when the gate has moved. */
   public void wake() {
     parked.wake();
+  }
+
+  /** Writers need checks and birth tokens, and mirrors need changes, however many others read. */
+  private boolean isWithinAllowance(Call call) {
+    return call.request().hasReadIndex()
+        || call.operation().queue() == Operation.Queue.CHANGES
+        || readers.allowance().take(call.credential(), call.work(), loop.nanos());
   }
 
   /** A session that has seen more than this node must not make the others wait, or fail. */
@@ -153,8 +193,6 @@ public final class ReadScheduler {
       toWorkers.accept(call);
     } else if (operation.isQuick() && readers.onLoop() != null) {
       turns.accept(call);
-    } else if (operation.isQuick()) {
-      paced.accept(call);
     } else {
       call.split(toWorkers);
     }
@@ -183,7 +221,7 @@ public final class ReadScheduler {
     } else if (loopReader().isBehind()) {
       // Only a few lists can have room at once. Small ones must not queue for it just when the disk
       // needs many reads to work on.
-      call.awaitShare(toLoop);
+      awaitShare(call, toLoop);
     } else {
       toLoop.accept(call);
     }
@@ -217,8 +255,18 @@ public final class ReadScheduler {
     return requireNonNull(readers.onLoop());
   }
 
-  private static Consumer<Call> afterShareAndRoom(Consumer<Call> start) {
+  private Consumer<Call> afterShareAndRoom(Consumer<Call> start) {
     Consumer<Call> afterRoom = call -> call.awaitRoom(start);
-    return call -> call.awaitShare(afterRoom);
+    return call -> awaitShare(call, afterRoom);
+  }
+
+  /** No other node could answer from a pin, so such a read waits however long that takes. */
+  private void awaitShare(Call call, Consumer<Call> next) {
+    Operation<?> operation = call.operation();
+    if (!operation.isQuick() || call.hasShareSoon(clock) || operation.pinId(call.request()) != 0) {
+      call.awaitShare(next);
+    } else {
+      parked.refuse(call, LoadShedder.LATE);
+    }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -13,6 +14,7 @@ import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.call.FairShare;
 import quarry.meta.protocol.call.LocalCall;
+import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.ListObjects;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -64,6 +66,38 @@ class FairShareTest {
 
     assertThat(atWorkers).isEmpty();
     assertThat(answered).containsExactly(Freshness.LAGGING);
+  }
+
+  /** The workers answer two lists in a millisecond, and six arrive. */
+  @Test
+  void listsThatWouldWaitLongBehindTheirConnectionsOthersAreRefusedAsTheyArrive() {
+    HandLoop loop = new HandLoop();
+    ChangeFeed changes = ReadFixture.changesOf(replica, new ListLog());
+    ReadScheduler scheduler =
+        new ReadScheduler(
+            loop,
+            replica.gate,
+            () -> {},
+            new ReadScheduler.Readers(null, atWorkers::add, changes),
+            new RequestCounters());
+    Request.Builder list = Request.newBuilder().setListObjects(ListObjects.getDefaultInstance());
+    List<Long> waitsMs = new ArrayList<>();
+    for (int ms = 0; ms < 2000; ms++, loop.nanos += 1_000_000) {
+      long sentAt = loop.nanos;
+      Consumer<Reply> done =
+          reply -> {
+            long waitedMs = (loop.nanos - sentAt) / 1_000_000;
+            assertThat(reply.getCause() != Cause.OVERLOADED || waitedMs == 0).isTrue();
+            waitsMs.add(waitedMs);
+          };
+      for (int i = 0; i < 6; i++) {
+        scheduler.submit(new LocalCall(list.setMaxStalenessMs(1000).build(), null, share, done));
+      }
+      atWorkers.removeFirst().finish(Replies.ok(1));
+      atWorkers.removeFirst().finish(Replies.ok(1));
+    }
+
+    assertThat(Collections.max(waitsMs)).isBetween(250L, 400L);
   }
 
   private void submitLists(int count, Consumer<Call> workers) {

@@ -4,21 +4,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import quarry.meta.consensus.check.HandGate;
 import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.call.FairShare;
 import quarry.meta.protocol.call.LocalCall;
 import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.ReadChanges;
+import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Stat;
+import quarry.meta.protocol.wire.Summarize;
 
 class ReadAllowanceTest {
   private static final long MS = 1_000_000;
   private static final int OFFERED = 100_000;
 
-  private final ReadAllowance allowance = new ReadAllowance(ReadAllowance.MIN_RATE, 0);
+  private boolean seesListeners;
+  private final ReadAllowance allowance =
+      new ReadAllowance(ReadAllowance.MIN_RATE, () -> seesListeners, 0);
+  private long writesWaitNanos;
   private long now;
   private long index;
   private long lastRate;
@@ -53,30 +62,84 @@ class ReadAllowanceTest {
   }
 
   @Test
-  void readsBeyondTheRateWaitAndOnlyTheRestAreRefused() {
+  void whereThereHaveBeenListenersReadsGiveWayAsSoonAsWritesSuffer() {
+    LongUnaryOperator commitMs = rate -> 2 + rate / 500;
+    seesListeners = true;
+    run(5, 0, commitMs);
+    seesListeners = false;
+    run(5, OFFERED, commitMs);
+
+    long rate = run(20, OFFERED, commitMs);
+
+    assertThat(rate).isGreaterThanOrEqualTo(ReadAllowance.MIN_RATE);
+    assertThat(commitMs.applyAsLong(rate)).isLessThan(40);
+  }
+
+  @Test
+  void readsKeepTheirLeastShareWhileWritesQueueAtTheLeader() {
     run(5, 0, _ -> 2);
-    run(2, OFFERED, _ -> 500);
+    writesWaitNanos = 300 * MS;
+    run(3, OFFERED, _ -> 2);
+    assertThat(run(5, OFFERED, _ -> 2)).isBetween(4900L, 5300L);
+  }
+
+  @Test
+  void aModestCredentialIsNotRefusedForAGreedyOne() {
+    slowTheWrites();
+    while (allowance.take("", 1, now)) {}
+
+    assertThat(IntStream.range(0, 50)).allMatch(_ -> allowance.take("modest", 1, now));
+    assertThat(allowance.take("", 1, now)).isFalse();
+  }
+
+  @Test
+  void theExcessIsRefusedBeforeItsCheckButNothingThatWritersOrMirrorsNeed() {
+    slowTheWrites();
     HandLoop loop = new HandLoop();
     loop.nanos = now;
-    List<Call> passed = new ArrayList<>();
+    HandGate replica = new HandGate();
+    replica.check(1);
+    ReadScheduler scheduler =
+        new ReadScheduler(
+            loop,
+            replica.gate,
+            () -> {},
+            new ReadScheduler.Readers(
+                null, _ -> {}, ReadFixture.changesOf(replica, new ListLog()), allowance),
+            new RequestCounters());
     List<Reply> refused = new ArrayList<>();
-    PacedReads paced = new PacedReads(loop, allowance, passed::add, new RequestCounters());
-    Request stat = Request.newBuilder().setStat(Stat.getDefaultInstance()).build();
-    FairShare greedy = new FairShare(() -> true);
-    for (int i = 0; i < OFFERED; i++) {
-      paced.accept(new LocalCall(stat, null, greedy, refused::add));
+    Consumer<Request.Builder> submit =
+        read -> scheduler.submit(Call.of(read.build(), refused::add));
+    for (int i = 0; i < 10_000; i++) {
+      submit.accept(Request.newBuilder().setStat(Stat.getDefaultInstance()));
     }
-    Call modest = new LocalCall(stat, null, new FairShare(() -> true), refused::add);
-    paced.accept(modest);
-    int atOnce = passed.size();
-    loop.nanos += LoadShedder.MAX_WAIT_NANOS;
+    assertThat(refused).hasSize(RefusalPace.PROMPT_CALLS);
+    loop.nanos += RefusalPace.PERIOD_NANOS;
     loop.fireTimers();
+    assertThat(refused)
+        .hasSizeGreaterThan(9000)
+        .allMatch(reply -> reply.getCause() == Cause.OVERLOADED);
 
-    assertThat(passed)
-        .hasSizeGreaterThan(atOnce + 1000)
-        .hasSize(OFFERED + 1 - refused.size())
-        .contains(modest);
-    assertThat(refused).isNotEmpty().allMatch(reply -> reply.getCause() == Cause.OVERLOADED);
+    while (allowance.take("", 1, loop.nanos)) {}
+    refused.clear();
+    submit.accept(Request.newBuilder().setReadIndex(ReadIndex.getDefaultInstance()));
+    submit.accept(Request.newBuilder().setReadIndex(ReadIndex.newBuilder().setBirthToken(true)));
+    submit.accept(Request.newBuilder().setReadChanges(ReadChanges.getDefaultInstance()));
+    assertThat(refused).isEmpty();
+    submit.accept(Request.newBuilder().setSummarize(Summarize.getDefaultInstance()));
+    assertThat(refused).hasSize(1);
+
+    FairShare connection = new FairShare(() -> true);
+    Request stat = Request.newBuilder().setStat(Stat.getDefaultInstance()).build();
+    scheduler.submit(new LocalCall(stat, null, connection, refused::add));
+    loop.nanos += ReadAllowance.PERIOD_NANOS;
+    loop.fireTimers();
+    assertThat(refused).as("one read at a time only waits").hasSize(1);
+  }
+
+  private void slowTheWrites() {
+    run(5, 0, _ -> 2);
+    run(3, OFFERED, _ -> 500);
   }
 
   /** Commits one entry after another, and returns the reads that were admitted in a second. */
@@ -84,12 +147,12 @@ class ReadAllowanceTest {
     long start = now;
     long admitted = 0;
     while (now - start < seconds * 1000L * MS) {
-      allowance.observe(index + 1, index, now);
+      allowance.observe(index + 1, index, writesWaitNanos, now);
       long ms = commitMsAtRate.applyAsLong(lastRate);
       long before = admitted;
       for (int i = 0; i < ms; i++, now += MS) {
         for (int read = 0; read < offered / 1000; read++) {
-          admitted += allowance.book(1, MS, now) >= 0 ? 1 : 0;
+          admitted += allowance.take("", 1, now) ? 1 : 0;
         }
       }
       lastRate = (admitted - before) * 1000 / ms;

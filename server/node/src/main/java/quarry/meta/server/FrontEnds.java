@@ -78,7 +78,7 @@ final class FrontEnds {
   private final Budget budget;
   private final Ports ports;
   private final ReadAllowance allowance =
-      new ReadAllowance(ReadAllowance.MIN_RATE, System.nanoTime());
+      new ReadAllowance(ReadAllowance.MIN_RATE, this::seesListeners, System.nanoTime());
   private volatile long leadingTerm;
 
   FrontEnds(
@@ -279,6 +279,10 @@ final class FrontEnds {
     };
   }
 
+  private boolean seesListeners() {
+    return !DiscoveryReplies.readNodes(host.replica.directory()).isEmpty();
+  }
+
   private void afterPoll() {
     leadingTerm = host.voter == null ? 0 : host.voter.leadingTerm();
     if (host.voter != null) {
@@ -286,6 +290,7 @@ final class FrontEnds {
       allowance.observe(
           host.storage.log().last().getIndex(),
           host.replica.gate().appliedIndex(),
+          host.writes.waitNanos(),
           System.nanoTime());
     }
     changes.poll();

@@ -47,11 +47,7 @@ final class LoopBatches {
     this.reader = reader;
     this.store = reader.fetcher.batches();
     this.host = reader.host;
-    this.waiting = new WaitingBatches(host, this::resume, reader.fetcher::submit);
-  }
-
-  int awaitedPages() {
-    return waiting.pages();
+    this.waiting = new WaitingBatches(host, reader.backlog, this::resume, reader.fetcher::submit);
   }
 
   void abandon() {
@@ -231,9 +227,9 @@ final class LoopBatches {
    */
   private boolean mayWait(GatheredReads each, int pages) {
     FairShare share = each.call.share();
-    int backlog = reader.backlog() + pages;
+    int backlog = reader.backlog.size() + pages;
     return each.rounds < MAX_ROUNDS
-        && backlog < LoopReader.MAX_WAITING
+        && reader.backlog.admits(each.call, pages)
         && (backlog <= LoopReader.BEHIND || share == null || share.mayAwaitPages(pages));
   }
 

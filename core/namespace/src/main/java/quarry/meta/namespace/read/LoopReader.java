@@ -45,9 +45,6 @@ public final class LoopReader {
   /** Enough to share a view and a system call, and few enough that the disk starts early. */
   private static final int BATCH = 32;
 
-  /** About a tenth of a second of a fast disk. Beyond that, another node would answer sooner. */
-  static final int MAX_WAITING = 8192;
-
   /** Twice what the disk is given at once. */
   static final int BEHIND = 256;
 
@@ -55,6 +52,7 @@ public final class LoopReader {
 
   final Fetcher fetcher;
   final Host host;
+  final DiskBacklog backlog;
   private final LoopBatches batches;
   private final Runnable answerTask = this::onTurn;
 
@@ -69,12 +67,13 @@ public final class LoopReader {
   public LoopReader(Fetcher fetcher, Host host) {
     this.fetcher = fetcher;
     this.host = host;
+    this.backlog = new DiskBacklog(host::nanos);
     this.batches = new LoopBatches(this);
   }
 
   /** Whether reads are queueing for the disk, so that callers should take turns. */
   public boolean isBehind() {
-    return backlog() > BEHIND;
+    return backlog.size() > BEHIND;
   }
 
   /**
@@ -112,11 +111,6 @@ public final class LoopReader {
     }
   }
 
-  /** Counts the pages that batches wait for, and one for each other waiting read. */
-  int backlog() {
-    return waiting.size() + batches.awaitedPages();
-  }
-
   /** Has a read begin in the loop's next turn, with the newest view. */
   void start(LoopRead read) {
     due.add(read);
@@ -136,7 +130,7 @@ public final class LoopReader {
 
   /** Returns the refusal if too many are waiting already, or the caller's memory is used up. */
   @Nullable Reply keep(LoopRead read) {
-    if (backlog() >= MAX_WAITING) {
+    if (!backlog.admits(read.call, 0)) {
       return OVERLOADED;
     }
     boolean isStat = read.call.operation().queue() == Operation.Queue.STATS;
@@ -146,10 +140,12 @@ public final class LoopReader {
     }
     read.place = waiting.size();
     waiting.add(read);
+    backlog.count(read.call, 1);
     return null;
   }
 
   void forget(LoopRead read) {
+    backlog.count(read.call, -1);
     LoopRead last = waiting.removeLast();
     if (!last.equals(read)) {
       last.place = read.place;

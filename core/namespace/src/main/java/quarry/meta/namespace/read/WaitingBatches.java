@@ -55,26 +55,23 @@ final class WaitingBatches {
   }
 
   private final LoopReader.Host host;
+  private final DiskBacklog backlog;
   private final BiConsumer<List<GatheredReads>, PlainAnswers.Source> answer;
   private final Runnable submit;
   private final Runnable resumeTask = this::resume;
   private final Set<Waiting> all = new LinkedHashSet<>();
   private List<Waiting> loaded = new ArrayList<>();
-  private int pages;
 
   /** Takes what answers some calls from one source, and what then starts the disk. */
   WaitingBatches(
       LoopReader.Host host,
+      DiskBacklog backlog,
       BiConsumer<List<GatheredReads>, PlainAnswers.Source> answer,
       Runnable submit) {
     this.host = host;
+    this.backlog = backlog;
     this.answer = answer;
     this.submit = submit;
-  }
-
-  /** How many pages they wait for. */
-  int pages() {
-    return pages;
   }
 
   /** Takes a call whose attached reads all have a wait, in a view that is open. */
@@ -136,7 +133,7 @@ final class WaitingBatches {
   }
 
   private void count(Waiting waiting, int change) {
-    pages += change;
+    backlog.count(waiting.gathered.call, change);
     FairShare share = waiting.gathered.call.share();
     if (share != null) {
       share.countAwaitingPages(change);

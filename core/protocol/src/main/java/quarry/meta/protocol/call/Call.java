@@ -1,6 +1,7 @@
 package quarry.meta.protocol.call;
 
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Operation;
 import quarry.meta.protocol.Operations;
@@ -213,6 +214,11 @@ public abstract class Call {
       holdsInput = holds;
       share.countAwaitingTurn(holds ? 1 : -1);
     }
+  }
+
+  /** Whether {@link #awaitShare} would go on soon. */
+  public final boolean hasShareSoon(LongSupplier nanoClock) {
+    return share == null || window != null || share.hasPlaceSoon(operation.queue(), nanoClock);
   }
 
   /** Goes on once the call has a place in its connection's {@link FairShare}, which it keeps. */

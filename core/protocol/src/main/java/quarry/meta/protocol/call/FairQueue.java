@@ -42,8 +42,16 @@ public final class FairQueue<T> {
 
   /** Whether a credential may add an item. It gets no more places than it leaves free. */
   public boolean hasRoomFor(String credential, int capacity) {
+    return sizeOf(credential) < capacity - size;
+  }
+
+  public int sizeOf(String credential) {
     ArrayDeque<T> own = queues.get(credential);
-    return (own == null ? 0 : own.size()) < capacity - size;
+    return own == null ? 0 : own.size();
+  }
+
+  public int size() {
+    return size;
   }
 
   public boolean isEmpty() {

@@ -3,6 +3,7 @@ package quarry.meta.protocol.call;
 import java.util.ArrayDeque;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import quarry.meta.protocol.Operation;
 
 /**
@@ -23,6 +24,9 @@ public final class FairShare {
 
   private static final int MAX_STATS = 192;
 
+  /** So many reads of one kind may always wait here. */
+  private static final int FEW_HELD = 256;
+
   private final Window stats = new Window(MAX_STATS, MAX_STATS);
   private final Window lists = new Window(MIN_LISTS, MAX_LISTS);
 
@@ -36,6 +40,7 @@ public final class FairShare {
   private final Runnable onTurnCame;
   private int awaitingTurn;
   private int awaitingPages;
+  private boolean isYielding;
 
   public FairShare(BooleanSupplier isWritable) {
     this(isWritable, () -> {});
@@ -57,6 +62,15 @@ public final class FairShare {
     if (awaitingTurn == 0) {
       onTurnCame.run();
     }
+  }
+
+  /** Whether one of its reads waits because a voter's writes need the time. */
+  public boolean isYielding() {
+    return isYielding;
+  }
+
+  public void setYielding(boolean yields) {
+    isYielding = yields;
   }
 
   /** Whether its batches, with so many pages more, ask less of the disk than a window of stats. */
@@ -82,8 +96,16 @@ public final class FairShare {
     };
   }
 
+  /** Whether one more read would have its place soon, or wait only for the client to read. */
+  public boolean hasPlaceSoon(Operation.Queue queue, LongSupplier nanoClock) {
+    Window window = windowOf(queue);
+    return window.waitLimit.admits(window.held.size(), nanoClock) || !isWritable();
+  }
+
   /** The client is reading its replies again. */
   public void resume() {
+    stats.waitLimit.forget();
+    lists.waitLimit.forget();
     stats.drain();
     lists.drain();
     scans.drain();
@@ -95,6 +117,7 @@ public final class FairShare {
     private record Held(Call call, Consumer<Call> next) {}
 
     private final ArrayDeque<Held> held = new ArrayDeque<>(0);
+    private final WaitLimit waitLimit = new WaitLimit(FEW_HELD);
     private final int min;
     private final int max;
     private int limit;
@@ -137,6 +160,7 @@ public final class FairShare {
 
     void leave(int replyBytes) {
       passedOn--;
+      waitLimit.onServed(1);
       meanReplyBytes += (replyBytes - meanReplyBytes) >> MEAN_SHIFT;
       limit = Math.max(min, Math.min(LIST_BYTES_QUEUED / Math.max(1, meanReplyBytes), max));
       drain();

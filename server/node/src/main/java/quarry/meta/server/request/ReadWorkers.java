@@ -42,8 +42,8 @@ public final class ReadWorkers implements AutoCloseable {
     int forLists = Math.min(Math.clamp(6L * CORES, 6, 48), most);
     stats = pool("read-stat", forStats, new LinkedBlockingQueue<>(), 4);
     lists = pool("read-list", forLists, new LinkedBlockingQueue<>(), 3);
-    statTurns = new FairWorkers(stats, 8192);
-    listTurns = new FairWorkers(lists, 8192);
+    statTurns = new FairWorkers(stats, 8192, System::nanoTime);
+    listTurns = new FairWorkers(lists, 8192, System::nanoTime);
   }
 
   Executor pages() {

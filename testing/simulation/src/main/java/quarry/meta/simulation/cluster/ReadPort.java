@@ -62,7 +62,7 @@ public final class ReadPort {
             new FormerBuckets(() -> null),
             2,
             Limits.FRAME_BYTES);
-    allowance = new ReadAllowance(MIN_READS_PER_SECOND, loop.nanos());
+    allowance = new ReadAllowance(MIN_READS_PER_SECOND, () -> true, loop.nanos());
     scheduler =
         new ReadScheduler(
             loop,
@@ -103,6 +103,7 @@ public final class ReadPort {
     allowance.observe(
         node.log().last().getIndex(),
         node.replica().gate().appliedIndex(),
+        0,
         node.machine().clock().nanos());
     changes.poll();
   }
