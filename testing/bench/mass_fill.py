@@ -5,6 +5,7 @@ It runs machines.py on one machine, with TLS and under writes. The default cores
 Copies are slowed, and every newcomer now and then runs only in short turns. Set QUARRY for another build.
 """
 import argparse
+import math
 import os
 import random
 import re
@@ -62,10 +63,12 @@ def report(args, serving, crowd, began, seconds):
                   for each in machines]
         return sum(max(each) - each[0] for each in counts)
 
-    store = statistics.mean(int(each[-1][1]) for each in copies if each)
+    again = sum(max(0, machine.tail("node", 1 << 30).count("goes on from") - 1) for machine in crowd)
+    store = statistics.mean([int(each[-1][1]) for each in copies if each] or [1])
     outage = sum(not sample.get("ready") for machine in serving
                  for second, sample in samples[machine.name].items() if 0 <= second < seconds[-1])
-    print(f"median {statistics.median(seconds):.0f} s, last {seconds[-1]:.0f} s;"
+    print(f"{sum(map(math.isfinite, seconds))} of {len(crowd)} served, and {again} logs began again;"
+          f" median {statistics.median(seconds):.0f} s, last {seconds[-1]:.0f} s;"
           f" {len({copy for each in copies for copy in each})} checkpoints, {lost} given up;"
           f" {total(crowd, 'snapshot_received_bytes_total') / store / len(crowd):.2f} copies each;"
           f" the serving sent {total(serving, 'snapshot_sent_bytes_total') / store:.1f},"
@@ -75,7 +78,7 @@ def report(args, serving, crowd, began, seconds):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("dir", type=Path, help="is emptied first")
-    sizes = dict(keys=4_000_000, reads=2_000, writes=5_000, serving=8, seconds=200)
+    sizes = dict(keys=4_000_000, reads=2_000, writes=5_000, serving=8, warm_up=10, seconds=200)
     for name, default in sizes.items():
         parser.add_argument("--" + name.replace("_", "-"), type=int, default=default)
     parser.add_argument("--snapshot-rate", default="8MiB", help="of each listener")
@@ -95,9 +98,9 @@ def main():
         serving = start(listeners[:args.serving])
         cluster.step(listeners[:args.serving], "ready")
         cluster.step(cluster.roles["generators"], "run", "run", "--start-at", int(time.time()) + 7,
-                     "--warm-up", 10, "--seconds", args.seconds + 30, "--reads", args.reads,
+                     "--warm-up", args.warm_up, "--seconds", args.seconds + 30, "--reads", args.reads,
                      "--writes", args.writes, "--listeners", args.serving, QUARRY_META_JAVA_OPTS="-Xmx2g")
-        time.sleep(20)
+        time.sleep(args.warm_up + 4)
         began = time.time()
         crowd = start(listeners[args.serving:])
         seconds = await_installs(crowd, began, args.seconds)

@@ -85,13 +85,14 @@ public final class DiskReserve {
         long heldBytes, long retentionBytes, boolean flushFrees, boolean isShortOfMemory) {
       long floor = floorBytes();
       // Without some log, every slow replica would need a copy, and room for it.
-      long logBytes =
-          Math.min(retentionBytes, Math.max(floor / 16, heldBytes + spareBytes - floor));
+      long roomBytes = Math.max(floor / 16, heldBytes + spareBytes - floor);
+      long logBytes = Math.min(retentionBytes, roomBytes);
       // Deletes free nothing until they are flushed, and no other writes will push them out.
       // Any other flush would only have a small store rewritten, with no room to spare.
       return new DiskAllowance(
           isShort || isShortOfMemory,
           logBytes,
+          roomBytes,
           isShort && flushFrees ? 0 : Math.min(logBytes, maxUnflushedBytes()));
     }
   }

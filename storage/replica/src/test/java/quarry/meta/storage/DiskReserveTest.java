@@ -70,6 +70,15 @@ class DiskReserveTest {
   }
 
   @Test
+  void aLogThatIsHeldForOthersStopsAFloorShortOfTheReserve() {
+    DiskReserve.Reading disk = reserve.judge(80 << 20, 50 << 20, 5 << 20, () -> 0);
+
+    long grown = disk.allow(2 << 20, 1 << 20, false, false).mostLogBytes() - (2 << 20);
+
+    assertThat(disk.freeBytes() - grown).isEqualTo(disk.reserveBytes() + (10 << 20));
+  }
+
+  @Test
   void aNodeThatLacksMemoryReportsThatItIsShort() {
     DiskReserve.Reading ample = reserve.judge(80 << 20, 70 << 20, 0, () -> 0);
 

@@ -432,7 +432,7 @@ class CatchUpTest {
                 .allMatch(m -> m.node() == null || Tree.statusOf(m).logBaseIndex() > missed));
   }
 
-  private static ReplicaStatus.Transfer awaitHalfCopied(Story story, Machine machine) {
+  static ReplicaStatus.Transfer awaitHalfCopied(Story story, Machine machine) {
     story.await(
         () -> {
           ReplicaStatus.Transfer transfer = Tree.statusOf(machine).transfer();

@@ -55,7 +55,7 @@ class SickVotersTest {
     Machine roomy = story.followers().getLast();
     story.cluster.network().setExtraDelay(roomy.host(), 3 * MILLIS);
     for (Machine full : story.followers().subList(0, 3)) {
-      node(full).voter().onSpace(new DiskAllowance(true, 1 << 20, 1 << 20));
+      node(full).voter().onSpace(new DiskAllowance(true, 1 << 20, 1 << 20, 1 << 20));
     }
     Sickness.FAR.strike(story, story.leader());
     story.world.runFor(2500 * MILLIS);

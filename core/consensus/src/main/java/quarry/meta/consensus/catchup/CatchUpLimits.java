@@ -29,8 +29,11 @@ final class CatchUpLimits {
 
   static final long MAX_PATIENCE_NANOS = SECONDS.toNanos(20);
 
-  /** Long enough for a receiver to restart and resume. */
-  static final long LINGER_NANOS = SECONDS.toNanos(60);
+  /**
+   * How long a checkpoint, and the log after it, are kept for a receiver that does not advance. It
+   * is long enough for that to restart and resume.
+   */
+  static final long LEASE_NANOS = SECONDS.toNanos(60);
 
   /**
    * How long a listener may at first copy from a source that needs the room. It keeps the files
@@ -63,7 +66,7 @@ final class CatchUpLimits {
     Limits.require(
         PLACE_TIMEOUT_NANOS < STALL_NANOS, "a download must outwait a dead receiver's place");
     Limits.require(
-        MAX_PATIENCE_NANOS < LINGER_NANOS, "a checkpoint must be kept while its receiver waits");
+        MAX_PATIENCE_NANOS < LEASE_NANOS, "a checkpoint must be kept while its receiver waits");
     Limits.require(LISTENER_PLACES < MAX_PLACES, "listeners must leave places for voters");
   }
 }

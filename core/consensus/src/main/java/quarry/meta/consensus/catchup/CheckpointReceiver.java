@@ -2,6 +2,7 @@ package quarry.meta.consensus.catchup;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.MAX_PATIENCE_NANOS;
 import static quarry.meta.consensus.catchup.CatchUpLimits.REPEAT_NANOS;
 
 import java.util.List;
@@ -432,7 +433,9 @@ public final class CheckpointReceiver {
   private boolean passesOver(SourcePicker.Choice asked, @Nullable Download active, long now) {
     Peer slow = asked.source();
     if (active != null) {
-      return crawl.isCrawling(active, now) && picker.passOverCrawl(slow, owner.directory());
+      return (crawl.isCrawling(active, now) && picker.passOverCrawl(slow, owner.directory()))
+          || (timeouts.stalledNanos(active, now) > MAX_PATIENCE_NANOS
+              && picker.leaveForListener(slow, owner.directory()));
     }
     boolean passes =
         timeouts.isSlowToBegin(now) && picker.passOverSlowStart(slow, owner.directory());

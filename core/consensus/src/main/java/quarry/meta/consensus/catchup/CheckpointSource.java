@@ -62,6 +62,7 @@ public final class CheckpointSource {
 
   private long bytesSent;
   private boolean isSpared;
+  private boolean holdsBack;
   private Chains.Turn turn;
 
   public CheckpointSource(
@@ -175,6 +176,11 @@ public final class CheckpointSource {
     isSpared = spared;
   }
 
+  /** While it holds back, its receivers keep their places and get no chunks. */
+  public void holdBack(boolean holds) {
+    holdsBack = holds;
+  }
+
   public void onServiceTimes(ServiceTimes times) {
     pace.look(times, progress.isVoter(), host.clock().nanos());
   }
@@ -260,6 +266,9 @@ public final class CheckpointSource {
     }
     places.values().removeIf(place -> now - place.heardNanos > PLACE_TIMEOUT_NANOS);
     List.copyOf(places.values()).forEach(place -> answer(place, now));
+    if (holdsBack) {
+      return Long.MAX_VALUE;
+    }
     for (Place place = nextToServe(now); place != null; place = nextToServe(now)) {
       if (now < pace.freeAtNanos()) {
         return pace.freeAtNanos();

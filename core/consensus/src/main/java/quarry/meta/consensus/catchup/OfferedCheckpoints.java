@@ -1,7 +1,7 @@
 package quarry.meta.consensus.catchup;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static quarry.meta.consensus.catchup.CatchUpLimits.LINGER_NANOS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.LEASE_NANOS;
 import static quarry.meta.consensus.catchup.CatchUpLimits.MAX_KEPT;
 
 import java.util.ArrayList;
@@ -278,7 +278,7 @@ final class OfferedCheckpoints {
       removeIf(
           offer ->
               offer.download == null
-                  && now - offer.usedNanos > (offer.retired ? RETIRED_LINGER_NANOS : LINGER_NANOS));
+                  && now - offer.usedNanos > (offer.retired ? RETIRED_LINGER_NANOS : LEASE_NANOS));
     }
   }
 

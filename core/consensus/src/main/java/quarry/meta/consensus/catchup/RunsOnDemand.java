@@ -1,6 +1,6 @@
 package quarry.meta.consensus.catchup;
 
-import static quarry.meta.consensus.catchup.CatchUpLimits.LINGER_NANOS;
+import static quarry.meta.consensus.catchup.CatchUpLimits.LEASE_NANOS;
 
 import java.util.function.Consumer;
 import quarry.meta.consensus.Host;
@@ -43,13 +43,13 @@ final class RunsOnDemand {
               runs -> {
                 isConverting = false;
                 runs.ifPresentOrElse(
-                    onConverted, () -> refusedUntilNanos = host.clock().nanos() + LINGER_NANOS);
+                    onConverted, () -> refusedUntilNanos = host.clock().nanos() + LEASE_NANOS);
               });
     }
   }
 
   void stopIfUnwanted(boolean hasBecomeLeader, long now) {
-    if (hasBecomeLeader || now - wantedNanos > LINGER_NANOS) {
+    if (hasBecomeLeader || now - wantedNanos > LEASE_NANOS) {
       stop();
     }
   }

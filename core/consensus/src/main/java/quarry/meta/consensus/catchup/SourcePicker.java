@@ -80,6 +80,7 @@ final class SourcePicker {
   private final Map<String, Integer> silences = new HashMap<>();
 
   private final Set<String> passedOver = new HashSet<>();
+  private final Set<String> leftForListeners = new HashSet<>();
 
   private boolean hasLeftCrawl;
   private boolean hasListenerHung;
@@ -134,6 +135,23 @@ final class SourcePicker {
     boolean passes = !hasLeftCrawl && passOver(source, directory);
     hasLeftCrawl |= passes;
     return passes;
+  }
+
+  /**
+   * Returns whether to leave a voter that sends nothing, before a patience of minutes runs out. No
+   * listener offered when it was chosen, and one may since have begun to. Each is left so once.
+   */
+  boolean leaveForListener(Peer source, List<NodeInfo> directory) {
+    boolean leaves =
+        isVoter(source.id())
+            && !areListenersFailing()
+            && trusted(directory).stream()
+                .anyMatch(node -> !isVoter(node.getId()) && couldReplace(source, node))
+            && leftForListeners.add(source.id());
+    if (leaves) {
+      distrust(source);
+    }
+    return leaves;
   }
 
   private boolean passOver(Peer source, List<NodeInfo> directory) {

@@ -69,12 +69,17 @@ final class SourceTimeouts {
     return now - owedNanos > SLOW_START_NANOS;
   }
 
+  /** How long the source has owed a chunk. */
+  long stalledNanos(Download active, long now) {
+    return Math.min(now - active.advancedNanos(), now - owedNanos);
+  }
+
   /**
    * Whether the source has owed a manifest or a chunk for too long. If so, the next gets longer.
    */
   boolean hasHung(@Nullable Download active, long now) {
     if (active != null) {
-      boolean hung = Math.min(now - active.advancedNanos(), now - owedNanos) > chunkLimitNanos;
+      boolean hung = stalledNanos(active, now) > chunkLimitNanos;
       chunkLimitNanos *= hung ? 2 : 1;
       return hung;
     }

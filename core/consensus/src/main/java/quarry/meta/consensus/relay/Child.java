@@ -43,6 +43,14 @@ final class Child {
     return toldRank <= lastFollow.getRank() && lastFollow.getRank() < rank;
   }
 
+  /** Whether neither it nor any node below it has yet caught up, as far as they have reported. */
+  boolean isOnlyFilling() {
+    return subtree.stream()
+        .allMatch(
+            info ->
+                info.getCatchingUp() || info.getNeedsLogAfter() > 0 || info.getAppliedIndex() == 0);
+  }
+
   boolean isPaced() {
     return lastFollow.getPaceMicros() != 0;
   }

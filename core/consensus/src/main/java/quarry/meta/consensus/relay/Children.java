@@ -42,6 +42,7 @@ final class Children {
   private final Supplier<StateMetadata> applied;
   private final BooleanSupplier leaderBusy;
   private final RestartPoint restartPoint;
+  private final Width width;
   private final HeavyFeeds<ChildFeed> heavyFeeds;
   private final Map<String, Child> children = new LinkedHashMap<>();
 
@@ -51,6 +52,7 @@ final class Children {
   private long rank;
   private long delayNanos;
   private boolean handingOver;
+  private boolean holdsBack;
   private long relayedBytes;
 
   Children(
@@ -63,6 +65,7 @@ final class Children {
     this.node = node;
     this.self = self;
     this.restartPoint = new RestartPoint(node);
+    this.width = new Width(node);
     this.heavyFeeds = new HeavyFeeds<>(node.settings().heavyFeeds());
   }
 
@@ -155,6 +158,10 @@ final class Children {
     }
   }
 
+  void holdBackFromFilling(boolean holds) {
+    holdsBack = holds;
+  }
+
   void onDisconnected(Peer peer) {
     children.remove(peer.id());
   }
@@ -177,6 +184,11 @@ final class Children {
     rank = currentRank;
     delayNanos = currentDelayNanos;
     handingOver = node.isSparedLeader();
+    if (width.look(now)) {
+      while (isOverfull()) {
+        displaceWeakest();
+      }
+    }
     for (Iterator<Child> all = children.values().iterator(); all.hasNext(); ) {
       Child child = all.next();
       if (child.awaits(rank)) {
@@ -191,7 +203,7 @@ final class Children {
       } else if (changed) {
         sendFeeding(child);
       }
-      if (obstacle == null && child.isAccepted()) {
+      if (obstacle == null && isFed(child)) {
         deadline = Math.min(deadline, child.feed.deadline());
       }
     }
@@ -200,8 +212,7 @@ final class Children {
 
   private boolean awaitsTurn(ChildFeed feed) {
     return feed.awaitsTurn()
-        && children.values().stream()
-            .anyMatch(child -> child.feed.equals(feed) && child.isAccepted());
+        && children.values().stream().anyMatch(child -> child.feed.equals(feed) && isFed(child));
   }
 
   /** Returns why the child cannot be kept, or null. */
@@ -209,7 +220,11 @@ final class Children {
     if (!canFeed()) {
       return FeedRefusal.Reason.UNSUITABLE;
     }
-    return child.isAccepted() ? child.feed.pump(now) : null;
+    return isFed(child) ? child.feed.pump(now) : null;
+  }
+
+  private boolean isFed(Child child) {
+    return child.isAccepted() && !(holdsBack && child.isOnlyFilling());
   }
 
   /** A spooling listener's log is all committed, but a spooling voter's may not be. */
@@ -261,8 +276,7 @@ final class Children {
     }
     long displaced = listeners().filter(child -> child.displaced).count();
     return !isFull()
-        || (displaced < node.settings().maxChildren()
-            && (weakestClaim().yieldsTo(follow) || isStranded(follow)));
+        || (displaced < width.get() && (weakestClaim().yieldsTo(follow) || isStranded(follow)));
   }
 
   /**
@@ -291,7 +305,11 @@ final class Children {
   }
 
   private int freePlaces() {
-    return Math.max(0, node.settings().maxChildren() - heldHalves() / 2);
+    return Math.max(0, width.get() - heldHalves() / 2);
+  }
+
+  private boolean isOverfull() {
+    return heldHalves() > 2 * width.get();
   }
 
   /**
@@ -327,9 +345,7 @@ final class Children {
     child.displaced = isExtra && !takesPlace;
     children.put(from.id(), child);
     // An unpaced child needs the room of two paced ones.
-    if (takesPlace
-        && heldHalves() > 2 * node.settings().maxChildren()
-        && weakestClaim().yieldsTo(follow)) {
+    if (takesPlace && isOverfull() && weakestClaim().yieldsTo(follow)) {
       displaceWeakest();
     }
     return child;

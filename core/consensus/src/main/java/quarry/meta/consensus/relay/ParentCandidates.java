@@ -73,7 +73,11 @@ final class ParentCandidates {
     for (Peer voter : node.voters().peers()) {
       known.putIfAbsent(voter.id(), presumedFollower(voter));
     }
-    List<NodeInfo> eligible = known.values().stream().filter(this::isEligible).toList();
+    boolean sparesServing = sparesServingListeners();
+    List<NodeInfo> eligible =
+        known.values().stream()
+            .filter(info -> isEligible(info) && !(sparesServing && isServingListener(info)))
+            .toList();
     leastDelayNanos =
         eligible.stream().filter(this::hasPlace).mapToLong(NodeInfo::getDelayNanos).min().orElse(0);
     int bestRank = eligible.stream().mapToInt(this::rank).min().orElse(0);
@@ -86,6 +90,27 @@ final class ParentCandidates {
     triesByDepth.merge(chosen.getDepth(), 1, Integer::sum);
     triesWithoutPlace += hasPlace(chosen) ? 0 : 1;
     return new Peer(chosen.getId(), chosen.getAddress());
+  }
+
+  private static boolean isServingListener(NodeInfo info) {
+    return info.getRole() == NodeInfo.Role.LISTENER && info.getServing();
+  }
+
+  /**
+   * A crowd of empty listeners would all greet the few that serve, and the handshakes alone would
+   * put those out of service. Each member that has a place brings more, so the larger the crowd,
+   * the more seldom one asks. In the last resort, one with entries needs any log that has the next.
+   */
+  private boolean sparesServingListeners() {
+    boolean hasEntries = node.log().last().getIndex() > node.log().base().getIndex();
+    if (hasEntries && (!node.progress().needsCheckpoint() || demand.getLastResort())) {
+      return false;
+    }
+    long crowd =
+        known.values().stream()
+            .filter(info -> info.getCatchingUp() && !info.getId().equals(node.id()))
+            .count();
+    return crowd > 1 && node.host().random().nextLong(crowd * crowd) > 0;
   }
 
   /** Spreads children evenly, without sending a whole crowd to the one node that seems best. */

@@ -116,7 +116,7 @@ public final class RelayTree {
 
   /** Whether this is a small listener whose machine has little time to spare. */
   public boolean isSmallAndBusy() {
-    return node.settings().pace().isPositive() && node.pace().isBusy();
+    return node.isSmallAndBusy();
   }
 
   public List<Peer> children() {
@@ -167,6 +167,11 @@ public final class RelayTree {
   /** A child is about to be told that its reads need an index. Call before the poll. */
   public void onAnswering(Peer child, long index) {
     children.onAnswering(child, index);
+  }
+
+  /** While it holds back, children with no node at or below them that has served get no entries. */
+  public void holdBackFromFilling(boolean holds) {
+    children.holdBackFromFilling(holds);
   }
 
   public void onLogRestarted() {

@@ -38,6 +38,10 @@ record TreeNode(
     return settings.slackNanos();
   }
 
+  boolean isSmallAndBusy() {
+    return settings.pace().isPositive() && pace.isBusy();
+  }
+
   /** Compares two delays of entries. A paced node's vary by about twice its pace. */
   boolean isClearlyLater(long delayNanos, long otherNanos) {
     return VoterLatency.isClearlyLonger(delayNanos, otherNanos + settings.pace().toNanos());

@@ -245,8 +245,15 @@ final class Uplink {
     if (motive == Motive.BETTER) {
       return search.failedRounds() == 0 ? Motive.BETTER : Motive.NONE;
     }
-    wish = rebalancer.look(link, depth, now);
+    wish = isReplaying() ? null : rebalancer.look(link, depth, now);
     return wish == null ? Motive.NONE : Motive.BETTER;
+  }
+
+  /** A better place is of no use to it yet, and each try costs both ends a handshake. */
+  private boolean isReplaying() {
+    LocalProgress progress = node.progress();
+    return !progress.needsCheckpoint()
+        && progress.commitIndex() - progress.appliedIndex() > REPLAYING_ENTRIES;
   }
 
   private Follow.Builder follow() {
@@ -266,8 +273,7 @@ final class Uplink {
     Follow.Builder follow = follow();
     LocalProgress progress = node.progress();
     // Or a crowd that is filling would push the listeners that serve below itself.
-    if (progress.needsCheckpoint()
-        || progress.commitIndex() - progress.appliedIndex() > REPLAYING_ENTRIES) {
+    if (progress.needsCheckpoint() || isReplaying()) {
       follow.setSubtreeSize(1);
     }
     ParentLink link = parent;

@@ -53,6 +53,7 @@ final class Applier {
   private long bytesSinceFlush;
   private long nextCompactionNanos;
   private long nextFlushNanos;
+  private long heldAfterIndex = Long.MAX_VALUE;
 
   Applier(ReplicaSettings settings, Host host) {
     this.settings = settings;
@@ -96,6 +97,11 @@ final class Applier {
 
   void onSpace(DiskAllowance latest) {
     space = latest;
+  }
+
+  /** Keeps the entries after an index beyond the retention, as far as the disk has room. */
+  void holdLogAfter(long index) {
+    heldAfterIndex = index;
   }
 
   /** What readers can see. */
@@ -205,7 +211,10 @@ final class Applier {
   private void compact(long now) {
     long upTo = Math.min(stateMachine.flushedIndex(), applied.getPosition().getIndex());
     if (upTo > log.base().getIndex()) {
-      log.compact(upTo, space.logBytes());
+      log.compact(Math.min(upTo, heldAfterIndex), space.logBytes());
+      if (heldAfterIndex < upTo) {
+        log.compact(upTo, space.mostLogBytes());
+      }
     }
     if (bytesSinceFlush > space.flushBytes() && now >= nextFlushNanos) {
       bytesSinceFlush = 0;

@@ -13,6 +13,7 @@ import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.catchup.CheckpointReceiver;
 import quarry.meta.consensus.catchup.CheckpointSource;
+import quarry.meta.consensus.catchup.LogLeases;
 import quarry.meta.consensus.catchup.Sparing;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.relay.RelayTree;
@@ -38,9 +39,13 @@ final class CatchUp {
   private final RelayTree tree;
   private final ReadChecks checks;
   private final Sparing sparing;
+  private final LogLeases leases;
 
   /** Present from when the replica finds that it needs a checkpoint until one is installed. */
   private @Nullable CheckpointReceiver receiver;
+
+  /** Whether it has served since it started, and since it last needed a checkpoint. */
+  private boolean hasCaughtUp;
 
   private long bytesReceived;
   private long installs;
@@ -63,6 +68,7 @@ final class CatchUp {
     this.tree = tree;
     this.checks = checks;
     this.sparing = new Sparing(tree::directory, host.clock().nanos());
+    this.leases = new LogLeases(host.log(), tree::directory, host.clock().nanos());
   }
 
   CheckpointSource source() {
@@ -73,6 +79,7 @@ final class CatchUp {
   void describe(NodeInfo.Builder info) {
     info.setOffersCheckpoint(progress.isVoter() && source.isOffering())
         .setOffersRuns(!progress.isVoter() && source.isOffering())
+        .setNeedsLogAfter(hasCaughtUp ? 0 : host.log().last().getIndex())
         .addAllCheckpointReceivers(source.unfinishedReceivers());
     if (receiver != null) {
       info.setCopy(receiver.describe());
@@ -87,6 +94,11 @@ final class CatchUp {
       receiver =
           new CheckpointReceiver(settings, host, progress, voters, source, new ReceiverOwner());
     }
+    hasCaughtUp = receiver == null && (hasCaughtUp || checks.gate().isServing());
+    boolean slipping = isSlipping();
+    source.holdBack(slipping);
+    tree.holdBackFromFilling(slipping);
+    applier.holdLogAfter(leases.heldAfterIndex(applier.space().logBytes(), now));
     // It would fall behind, and so would the whole chain that it fed. The voters can send instead.
     source.setSpared(
         settings.pace().isPositive()
@@ -94,6 +106,19 @@ final class CatchUp {
             && checks.unansweredNanos(now) < Sparing.VOTERS_GONE_NANOS);
     long receiverAt = receiver == null ? Long.MAX_VALUE : receiver.poll(now);
     return Math.min(receiverAt, source.poll(now));
+  }
+
+  /**
+   * Whether this is a listener that is falling behind, or has only just stopped serving. It then
+   * sends nothing for a copy's sake. One that stays behind all the same has another cause.
+   */
+  private boolean isSlipping() {
+    if (progress.isVoter() || !hasCaughtUp) {
+      return false;
+    }
+    long staleness = checks.gate().stalenessNanos();
+    long limit = checks.gate().maxLagNanos();
+    return staleness > limit / 4 && staleness / 3 <= limit;
   }
 
   /**

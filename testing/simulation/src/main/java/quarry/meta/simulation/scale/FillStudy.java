@@ -16,11 +16,19 @@ public final class FillStudy {
   private static final String USAGE =
       "usage: FillStudy LISTENERS MILLIONS_OF_KEYS SEND_NANOS_A_BYTE RECEIVE_NANOS_A_BYTE"
           + " FIRST_CONTACT_MS SEED none|deaths|slow_disks|slow_links|source_dies|source_crawls"
-          + "|half_cores|fitful|fitful_beside_large";
+          + "|half_cores|fitful|fitful_beside_large|full_half_cores|pauses|cold_replay";
 
   private static final long LIMIT_NANOS = 900 * SECONDS;
   private static final int PACE_MILLIS = 10;
   private static final long CRAWL_BYTES_PER_SECOND = 3_000_000;
+
+  /** With the feed and the checks, a third of a core. See journal/a-thousand-listeners.md. */
+  private static final long DEAR_WRITE_NANOS = 14_000;
+
+  /** The logs' retention lasts 16 s. */
+  private static final long PAUSE_NANOS = 25 * SECONDS;
+
+  private static final long COLD_NANOS = 80 * SECONDS;
 
   /** How many listeners serve before a crowd with half cores comes. */
   private static final int SERVING = 12;
@@ -46,7 +54,13 @@ public final class FillStudy {
     /** A few listeners serve already. Every listener sends and writes at a crawl now and then. */
     FITFUL,
     /** The same, but those that serve have no pace, and so each makes its own checkpoint. */
-    FITFUL_BESIDE_LARGE
+    FITFUL_BESIDE_LARGE,
+    /** Like half cores, but following the writes takes most of what a listener has. */
+    FULL_HALF_CORES,
+    /** Listeners stop for longer than any log's retention lasts. */
+    PAUSES,
+    /** After its copy, every listener falls further behind, by over twice the retention. */
+    COLD_REPLAY
   }
 
   /**
@@ -96,21 +110,29 @@ public final class FillStudy {
     long[] copied = cluster.listeners().stream().mapToLong(FillStudy::received).sorted().toArray();
     if (copied.length > 0) {
       System.out.printf(
-          "at %d s listeners have from %d to %d MB, and the median %d; voters have sent %s%n",
+          "at %d s listeners have from %d to %d MB, and the median %d; voters have sent %s;"
+              + " %d serve%n",
           cluster.world().now() / SECONDS,
           copied[0] / 1_000_000,
           copied[copied.length - 1] / 1_000_000,
           copied[copied.length / 2] / 1_000_000,
           cluster.voters().stream()
               .map(v -> counters(v).checkpointBytesSent() / 1_000_000)
-              .toList());
+              .toList(),
+          cluster.listeners().stream().filter(node -> node.replica().gate().isServing()).count());
     }
     cluster.world().after(5 * SECONDS, this::printProgress);
   }
 
   Result run(Fault fault) {
     if (fault == Fault.HALF_CORES) {
-      startOnHalfCores();
+      startBesideServing(ModelNode::shareCore);
+    } else if (fault == Fault.FULL_HALF_CORES) {
+      startBesideServing(
+          node -> {
+            node.halveCore();
+            node.state().setApplyNanosPerWrite(DEAR_WRITE_NANOS);
+          });
     } else if (fault == Fault.FITFUL || fault == Fault.FITFUL_BESIDE_LARGE) {
       startFitfully(fault == Fault.FITFUL ? PACE_MILLIS : 0);
     } else {
@@ -163,11 +185,11 @@ public final class FillStudy {
     cluster.world().after(nanos, () -> alternate(node, !isSlow, random));
   }
 
-  private void startOnHalfCores() {
+  private void startBesideServing(Consumer<ModelNode> slow) {
     startServing(PACE_MILLIS);
-    serving.forEach(ModelNode::shareCore);
+    serving.forEach(slow);
     cluster.startListenersBehindTheLog(LIMIT_NANOS);
-    cluster.listeners().stream().skip(SERVING).forEach(ModelNode::shareCore);
+    cluster.listeners().stream().skip(SERVING).forEach(slow);
     countOutages();
   }
 
@@ -199,7 +221,10 @@ public final class FillStudy {
 
   private void inject(Fault fault) {
     switch (fault) {
-      case NONE, HALF_CORES, FITFUL, FITFUL_BESIDE_LARGE -> {}
+      case NONE, HALF_CORES, FULL_HALF_CORES, FITFUL, FITFUL_BESIDE_LARGE -> {}
+      case PAUSES -> strike(node -> node.pause(PAUSE_NANOS));
+      case COLD_REPLAY ->
+          cluster.listeners().forEach(node -> node.state().startColdFor(COLD_NANOS));
       case DEATHS -> strike(node -> node.kill(true));
       case SLOW_DISKS -> {
         strike(node -> node.state().limitWrites(CRAWL_BYTES_PER_SECOND));

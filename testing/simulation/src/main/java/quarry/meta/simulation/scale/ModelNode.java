@@ -104,6 +104,7 @@ final class ModelNode implements ReplicaEvents {
   private long handshakes;
   private long cpuNanos;
   private boolean sharesCore;
+  private int slowdown = 1;
   private long sentBytes;
   private long messagesReceived;
   private long lastServedAt;
@@ -222,6 +223,15 @@ final class ModelNode implements ReplicaEvents {
     stallNowAndThen(world.dice().fork(), 2 * NEIGHBOURS_TURN_NANOS, NEIGHBOURS_TURN_NANOS);
   }
 
+  /** From now on all its work takes twice as long, however busy it is. */
+  void halveCore() {
+    slowdown = 2;
+  }
+
+  void pause(long nanos) {
+    process.run(() -> stallNanos += nanos);
+  }
+
   long handshakes() {
     return handshakes;
   }
@@ -289,7 +299,7 @@ final class ModelNode implements ReplicaEvents {
 
   private long poll() {
     long deadline = replica.poll();
-    long busyNanos = turnNanos + otherNanos;
+    long busyNanos = (turnNanos + otherNanos) * slowdown;
     if (busyNanos + stallNanos > 0) {
       process.work(busyNanos + stallNanos);
     }

@@ -56,6 +56,9 @@ final class ModelState implements StateMachine, Checkpoints {
   private long writtenBytes;
   private boolean hasConverted;
   private long applierFreeAt;
+  private long applyNanosPerWrite = Model.APPLY_NANOS_PER_WRITE;
+  private long coldNanos;
+  private long warmAt;
 
   ModelState(
       World world,
@@ -80,6 +83,15 @@ final class ModelState implements StateMachine, Checkpoints {
     writer.bytesPerSecond = bytesPerSecond;
   }
 
+  void setApplyNanosPerWrite(long nanos) {
+    applyNanosPerWrite = nanos;
+  }
+
+  /** For so long after it installs a checkpoint, it applies at half the rate of the writes. */
+  void startColdFor(long nanos) {
+    coldNanos = nanos;
+  }
+
   long writtenBytes() {
     return writtenBytes;
   }
@@ -95,9 +107,12 @@ final class ModelState implements StateMachine, Checkpoints {
 
   @Override
   public void apply(List<Entry> entries, StateMetadata after, Runnable done) {
-    long workNanos = Model.APPLY_NANOS_PER_WRITE * entries.size() * store.writesPerEntry();
+    long writes = (long) entries.size() * store.writesPerEntry();
+    long workNanos = applyNanosPerWrite * writes;
+    long coldWaitNanos = world.now() < warmAt ? 2 * World.SECONDS / Model.WRITES_PER_SECOND : 0;
     onWork.accept(workNanos + Model.APPLY_STEP_NANOS);
-    applierFreeAt = Math.max(applierFreeAt, world.now()) + workNanos;
+    applierFreeAt =
+        Math.max(applierFreeAt, world.now()) + Math.max(workNanos, coldWaitNanos * writes);
     process.after(
         applierFreeAt - world.now(),
         () -> {
@@ -200,6 +215,7 @@ final class ModelState implements StateMachine, Checkpoints {
         () -> {
           opened = staged.getStateMetadata();
           applied = opened;
+          warmAt = world.now() + coldNanos;
           done.accept(true);
         };
     process.after(

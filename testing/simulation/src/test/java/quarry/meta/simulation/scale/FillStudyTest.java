@@ -76,6 +76,19 @@ class FillStudyTest {
   }
 
   @Test
+  void aCrowdLeavesListenersWithLittleTimeToSpareInService() {
+    FillStudy study = new FillStudy(90, StoreSize.of(2_000_000, 21, 6), 100, 1);
+
+    assertThat(study.run(Fault.FULL_HALF_CORES).outageSeconds()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PAUSES", "COLD_REPLAY"})
+  void membersThatFallBehindEveryRetentionKeepTheirCopies(Fault fault) {
+    assertThat(new FillStudy(20, STORE, 100, 1).run(fault).copies()).isOne();
+  }
+
+  @Test
   @EnabledIfSystemProperty(named = "study", matches = ".+")
   void study() {
     FillStudy.main(System.getProperty("study").split(" ", -1));

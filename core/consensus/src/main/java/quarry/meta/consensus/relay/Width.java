@@ -1,0 +1,63 @@
+package quarry.meta.consensus.relay;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import quarry.meta.consensus.LocalProgress;
+
+/**
+ * How many children a node feeds. A small listener with no time both to feed all of its own and to
+ * apply the log would not serve, and would in the end hold up every node below it. So it feeds
+ * fewer, until its machine has time to spare.
+ */
+final class Width {
+  /** Keeps the tree's depth logarithmic, even if every listener narrows. */
+  private static final int NARROW = 2;
+
+  private static final long PERIOD_NANOS = MILLISECONDS.toNanos(500);
+
+  /** More than a pause of the process leaves behind. */
+  private static final int LOSING_PERIODS = 4;
+
+  /** Applying this much faster than the writes come, it replays a second of them in four. */
+  private static final double LEAST_GAIN = 1.25;
+
+  private final TreeNode node;
+  private long nextLookNanos;
+  private long commitIndex;
+  private long appliedIndex;
+  private int losingPeriods;
+  private boolean isNarrow;
+
+  Width(TreeNode node) {
+    this.node = node;
+    this.nextLookNanos = node.now();
+  }
+
+  int get() {
+    int most = node.settings().maxChildren();
+    return isNarrow ? Math.min(NARROW, most) : most;
+  }
+
+  /** Returns whether it has just narrowed. */
+  boolean look(long now) {
+    if (now < nextLookNanos) {
+      return false;
+    }
+    nextLookNanos = now + PERIOD_NANOS;
+    LocalProgress progress = node.progress();
+    losingPeriods = isLosing(progress) ? losingPeriods + 1 : 0;
+    commitIndex = progress.commitIndex();
+    appliedIndex = progress.appliedIndex();
+    boolean wasNarrow = isNarrow;
+    isNarrow = node.isSmallAndBusy() && (wasNarrow || losingPeriods >= LOSING_PERIODS);
+    return isNarrow && !wasNarrow;
+  }
+
+  /** Whether applying is over a period behind the log, and has gained little or nothing on it. */
+  private boolean isLosing(LocalProgress progress) {
+    long applied = progress.appliedIndex() - appliedIndex;
+    return !progress.needsCheckpoint()
+        && progress.appliedIndex() < commitIndex
+        && applied < LEAST_GAIN * (progress.commitIndex() - commitIndex);
+  }
+}
