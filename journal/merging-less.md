@@ -100,4 +100,4 @@ So scaled stores still invent such stalls.
 
 - Leave the base's hash index out of runs that nobody keeps: 11% of the base's bytes and disk. A listener that is given other ranges, or fills another, would then lack it.
 - Hashes of folders are a fifth of an upper row.
-- A merge decodes and packs every upper row again, and its profile is flat. Copying encoded rows is the only large saving of CPU that we see.
+- A merge decodes and packs every upper row again, and its profile is flat. [Copying encoded rows saved little](cheaper-rows.md).
