@@ -6,7 +6,7 @@
 
 ## How it showed
 
-By reading, and then in the test. A writer stalled just after it had found its upload open. The bucket was deleted, which freed the blob, and was made again without counts. Over 15 minutes later the put was taken. Its caller got 504, but the record named a deleted file.
+By reading. A writer stalled just after it had found its upload open. The bucket was deleted, which freed the blob, and was made again without counts. Over 15 minutes later the put was taken. Its caller got 504, but the record named a deleted file.
 
 ## Cause
 
@@ -20,7 +20,7 @@ Always checking after the deadline is fixed would need no age. But an election d
 
 ## Test
 
-`ObjectStoreMishapsTest.aPutThatStallsUntilTheLeaderHasForgottenItsFreedBlobIsNotSent`. An import's write stands in for the late one, since the leader lets both pass.
+`ObjectStoreMishapsTest.aPutThatStallsUntilTheLeaderHasForgottenItsFreedBlobIsNotSent`. A leader of 0.5.0, under which a plain bucket takes a freed location at once, stands in for the 15 minutes.
 
 ## Cost
 

@@ -24,6 +24,8 @@ Counting walsenders would have missed a standby without `hot_standby_feedback`. 
 
 `CorruptPagesTest.aSnapshotFromBeforeHoldsNothingUpAndNeverFindsTheTableEmpty`, which uses a snapshot on the primary, and `aViewThatWasEmptiedKeepsItsOptionsAndOutlastsARewriteAndTheLossOfItsEntry`.
 
+The view's condition was also tried by hand, on a model of these tables with a real streaming standby. The old snapshot there found the table empty, and the view failed.
+
 ## Cost
 
 Such a reader gets an error, which PostgreSQL words as invalid input for a boolean. A view that was once truncated reads one row of `pg_class` in each query.

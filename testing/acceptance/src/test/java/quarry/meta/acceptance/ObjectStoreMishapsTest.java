@@ -34,6 +34,8 @@ import quarry.meta.client.DeleteOp;
 import quarry.meta.client.Op;
 import quarry.meta.client.PutOp;
 import quarry.meta.client.QuarryClient;
+import quarry.meta.client.Upload;
+import quarry.meta.client.Uploads;
 import quarry.meta.gateway.DataLayer;
 import quarry.meta.launcher.ClusterSpec;
 import quarry.meta.launcher.LocalCluster;
@@ -42,7 +44,6 @@ import quarry.meta.protocol.wire.ObjectRecord;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
-import quarry.meta.protocol.wire.WriteSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -417,25 +418,32 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
     assertThat(get("row")).isEqualTo("data");
   }
 
+  /** Under 0.5.0 a plain bucket takes a freed location at once, as it now does after 15 minutes. */
   @Test
-  void aPutThatStallsUntilTheLeaderHasForgottenItsFreedBlobIsNotSent() throws IOException {
-    BlobFolder blobs = BlobFolder.open(store.folder, BlobFolder.ownerName(client), null, false);
-    Write.Builder put = Write.newBuilder().setBucket(bucket);
-    put.getPutBuilder().getRecordBuilder().setKey(ByteString.copyFromUtf8("k")).setEtag("e");
-    DataLayer.Commit afterAStall =
-        () -> {
-          s3.deleteBucket(r -> r.bucket(bucket));
-          client.createBucket(bucket);
-          // The leader takes a freed location from an import, as it does from anybody much later.
-          return Request.newBuilder().setWrite(put).setWriteSource(WriteSource.FROM_IMPORT);
-        };
+  void aPutThatStallsUntilTheLeaderHasForgottenItsFreedBlobIsNotSent() throws Exception {
+    try (MixedCluster old = new MixedCluster(Files.createDirectory(dir.resolve("old")), 1, 0)) {
+      old.client.createBucket(bucket);
+      Path folder = dir.resolve("its-blobs");
+      BlobFolder blobs = BlobFolder.open(folder, "cluster c", ExampleStore.mountOf(folder), false);
+      Write.Builder put = Write.newBuilder().setBucket(bucket);
+      put.getPutBuilder().getRecordBuilder().setKey(ByteString.copyFromUtf8("k")).setEtag("e");
+      DataLayer.Commit afterAStall =
+          () -> {
+            Uploads uploads = old.client.uploads();
+            ObjectRecord open = uploads.list(bucket, "").iterator().next().getUploads(0);
+            uploads.abort(new Upload(bucket, open.getKey().toStringUtf8(), open.getUploadId()));
+            old.client.deleteBucket(bucket);
+            old.client.createBucket(bucket);
+            return Request.newBuilder().setWrite(put);
+          };
 
-    Reply reply =
-        new ObjectStore(client, blobs, Duration.ZERO, _ -> {})
-            .write(put.build(), InputStream.nullInputStream(), afterAStall);
+      Reply reply =
+          new ObjectStore(old.client, blobs, Duration.ZERO, _ -> {})
+              .write(put.build(), InputStream.nullInputStream(), afterAStall);
 
-    assertThat(client.stat(bucket, "k").object()).isEmpty();
-    assertThat(reply.getError()).isEqualTo(ErrorCode.UNAVAILABLE);
+      assertThat(old.client.stat(bucket, "k").object()).isEmpty();
+      assertThat(reply.getError()).as(reply.getMessage()).isEqualTo(ErrorCode.UNAVAILABLE);
+    }
   }
 
   @Test
