@@ -10,6 +10,7 @@ It needs the right to make a memory cgroup. QUARRY names another build's quarry-
 import argparse
 import json
 import shutil
+import signal
 import subprocess
 from collections import Counter
 from contextlib import ExitStack
@@ -83,6 +84,7 @@ def step(options: argparse.Namespace, voter_cores: int, rate: int) -> str:
 
 def main() -> None:
     options = study_parser(__doc__).parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     for words in options.steps:
         voter_cores, rate = map(int, words.split(":"))
         print(step(options, voter_cores, rate), flush=True)

@@ -40,6 +40,7 @@ class SlowReadTest {
         .forEach(key -> node.pipeline.submit(request(put(key, "e")), replies::add));
     node.pipeline.poll();
     assertThat(node.reads).hasSize(1);
+    assertThat(node.pipeline.backlog()).isEqualTo(3);
     node.reads.removeFirst().run();
     assertThat(node.reads).as("for the row that was declined").hasSize(1);
     List<Runnable> hasRead = node.readAndHold();
@@ -50,6 +51,7 @@ class SlowReadTest {
 
     finish(hasRead.subList(1, hasRead.size()));
     assertThat(replies).hasSize(3).allMatch(reply -> reply.getError() == ErrorCode.OK);
+    assertThat(node.pipeline.backlog()).isZero();
   }
 
   @Test

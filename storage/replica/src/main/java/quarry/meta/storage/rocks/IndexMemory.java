@@ -84,6 +84,11 @@ final class IndexMemory implements TableLookups.Room {
     return percent >= FULL_PERCENT;
   }
 
+  @Override
+  public long inAll() {
+    return roomBytes;
+  }
+
   /** The copies give way as RocksDB's own grow, and are gone by the first warning. */
   @Override
   public long forCopies() throws RocksDBException {

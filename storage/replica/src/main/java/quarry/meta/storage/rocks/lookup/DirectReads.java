@@ -86,10 +86,16 @@ final class DirectReads implements AutoCloseable {
 
   // Guarded by this.
   private final Deque<Queue> idle = new ArrayDeque<>();
-  private int made;
-  private long mostQueues;
-  private boolean isRefused;
+  private long unmade;
   private boolean closed;
+
+  /**
+   * The buffers take a sixteenth of the room at most, or of the heap, which bounds direct memory.
+   */
+  DirectReads(long roomBytes) {
+    long room = Math.min(roomBytes, Runtime.getRuntime().maxMemory());
+    unmade = Math.min(MAX_QUEUES, room / ROOM_PER_QUEUE);
+  }
 
   /**
    * Notes a read, and returns whether its block was read lately. Such a block belongs in the page
@@ -104,23 +110,17 @@ final class DirectReads implements AutoCloseable {
     return isKnown;
   }
 
-  /** The buffers take a sixteenth of this at most, or of the heap, which bounds direct memory. */
-  synchronized void setRoom(long bytes) {
-    long room = Math.min(bytes, Runtime.getRuntime().maxMemory());
-    mostQueues = Math.min(MAX_QUEUES, room / ROOM_PER_QUEUE);
-  }
-
   /** Returns null if all are in use, or the system gives none. */
   synchronized @Nullable Queue borrow() {
-    if (!idle.isEmpty() || made >= mostQueues || isRefused || closed) {
+    if (!idle.isEmpty() || unmade == 0 || closed) {
       return idle.poll();
     }
     try {
-      made++;
+      unmade--;
       return new Queue();
     } catch (IOException e) {
       LOG.info("Some old records will be read with a thread each: {}", e.getMessage());
-      isRefused = true;
+      unmade = 0;
       return null;
     }
   }

@@ -38,6 +38,9 @@ public final class TableLookups implements AutoCloseable {
 
   /** The memory that RocksDB's own filters and indexes leave, in bytes. */
   public interface Room {
+    /** Before they take any. */
+    long inAll();
+
     /** For second copies of them. Keys of a table that has none are left to RocksDB. */
     long forCopies() throws RocksDBException;
 
@@ -76,7 +79,7 @@ public final class TableLookups implements AutoCloseable {
 
   private final RocksDB db;
   private final Room room;
-  private final DirectReads direct = new DirectReads();
+  private final DirectReads direct;
   private final ScheduledExecutorService follower =
       new ScheduledThreadPoolExecutor(
           1, Thread.ofPlatform().name("table-lookups").daemon().factory());
@@ -99,6 +102,7 @@ public final class TableLookups implements AutoCloseable {
   public TableLookups(RocksDB db, Room room) {
     this.db = db;
     this.room = room;
+    this.direct = new DirectReads(room.inAll());
   }
 
   /**
@@ -203,9 +207,7 @@ public final class TableLookups implements AutoCloseable {
             left -= table.heldBytes();
           }
         }
-        long forRows = room.forRows() - tables.heldBytes();
-        direct.setRoom(forRows);
-        exceedsMemory = tables.bytes > forRows;
+        exceedsMemory = tables.bytes > room.forRows() - tables.heldBytes();
       } finally {
         publishUnlessOutdated(tables);
       }
