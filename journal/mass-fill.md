@@ -66,5 +66,5 @@ On four cores one serving listener still made a checkpoint, and sent 3.1 copies.
 
 - A chain moves at the pace of its slowest member, and a crowd has only four.
 - When a whole copy offers a place, every slow member that sees it leaves its source, and all but two lose a few seconds. Asking before leaving would cure that.
-- A listener that becomes busy while it sends to a few others can still fall behind. [Pacing by lag](starved-listeners.md#copies) lost when chains lost their checkpoints, and we have not tried it since.
+- A listener that became busy while it sent to a few others could still fall behind. [It now holds back](a-copy-keeps-its-gains.md#the-crowd).
 - With half a core, following 20,000 writes/s leaves little for the replay after a copy.

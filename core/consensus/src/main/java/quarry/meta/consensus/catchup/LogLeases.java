@@ -18,7 +18,7 @@ import quarry.meta.consensus.wire.NodeInfo;
  */
 public final class LogLeases {
   /** Beyond the retention. A node indexes its log in its heap, and checks it when it starts. */
-  static final long MAX_BYTES = 1L << 30;
+  public static final long MAX_BYTES = 1L << 30;
 
   private static final long LOOK_NANOS = MILLISECONDS.toNanos(500);
 

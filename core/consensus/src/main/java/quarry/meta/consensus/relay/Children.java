@@ -65,7 +65,7 @@ final class Children {
     this.node = node;
     this.self = self;
     this.restartPoint = new RestartPoint(node);
-    this.width = new Width(node);
+    this.width = new Width(node.settings().maxChildren(), node.progress(), node.now());
     this.heavyFeeds = new HeavyFeeds<>(node.settings().heavyFeeds());
   }
 
@@ -184,7 +184,7 @@ final class Children {
     rank = currentRank;
     delayNanos = currentDelayNanos;
     handingOver = node.isSparedLeader();
-    if (width.look(now)) {
+    if (width.look(node.isSmallAndBusy(), now)) {
       while (isOverfull()) {
         displaceWeakest();
       }

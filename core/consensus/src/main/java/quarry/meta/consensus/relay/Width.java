@@ -21,40 +21,40 @@ final class Width {
   /** Applying this much faster than the writes come, it replays a second of them in four. */
   private static final double LEAST_GAIN = 1.25;
 
-  private final TreeNode node;
+  private final int most;
+  private final LocalProgress progress;
   private long nextLookNanos;
   private long commitIndex;
   private long appliedIndex;
   private int losingPeriods;
   private boolean isNarrow;
 
-  Width(TreeNode node) {
-    this.node = node;
-    this.nextLookNanos = node.now();
+  Width(int most, LocalProgress progress, long now) {
+    this.most = most;
+    this.progress = progress;
+    this.nextLookNanos = now;
   }
 
   int get() {
-    int most = node.settings().maxChildren();
     return isNarrow ? Math.min(NARROW, most) : most;
   }
 
   /** Returns whether it has just narrowed. */
-  boolean look(long now) {
+  boolean look(boolean isSmallAndBusy, long now) {
     if (now < nextLookNanos) {
       return false;
     }
     nextLookNanos = now + PERIOD_NANOS;
-    LocalProgress progress = node.progress();
-    losingPeriods = isLosing(progress) ? losingPeriods + 1 : 0;
+    losingPeriods = isLosing() ? losingPeriods + 1 : 0;
     commitIndex = progress.commitIndex();
     appliedIndex = progress.appliedIndex();
     boolean wasNarrow = isNarrow;
-    isNarrow = node.isSmallAndBusy() && (wasNarrow || losingPeriods >= LOSING_PERIODS);
+    isNarrow = isSmallAndBusy && (wasNarrow || losingPeriods >= LOSING_PERIODS);
     return isNarrow && !wasNarrow;
   }
 
   /** Whether applying is over a period behind the log, and has gained little or nothing on it. */
-  private boolean isLosing(LocalProgress progress) {
+  private boolean isLosing() {
     long applied = progress.appliedIndex() - appliedIndex;
     return !progress.needsCheckpoint()
         && progress.appliedIndex() < commitIndex

@@ -14,6 +14,7 @@ import quarry.meta.consensus.Host;
 import quarry.meta.consensus.Log;
 import quarry.meta.consensus.ReplicaSettings;
 import quarry.meta.consensus.StateMachine;
+import quarry.meta.consensus.catchup.LogLeases;
 import quarry.meta.consensus.history.EraRecorder;
 import quarry.meta.consensus.history.Lineage;
 import quarry.meta.consensus.wire.Entry;
@@ -213,7 +214,9 @@ final class Applier {
     if (upTo > log.base().getIndex()) {
       log.compact(Math.min(upTo, heldAfterIndex), space.logBytes());
       if (heldAfterIndex < upTo) {
-        log.compact(upTo, space.mostLogBytes());
+        // The log counts a tiny entry by the heap that it takes, which a lease's bytes leave out.
+        long extraBytes = Math.min(LogLeases.MAX_BYTES, space.mostLogBytes() - space.logBytes());
+        log.compact(upTo, space.logBytes() + extraBytes);
       }
     }
     if (bytesSinceFlush > space.flushBytes() && now >= nextFlushNanos) {

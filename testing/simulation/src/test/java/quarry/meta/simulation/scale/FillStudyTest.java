@@ -7,6 +7,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 import quarry.meta.simulation.scale.FillStudy.Fault;
 
 /** Crowds of one-core listeners that start empty. All times are simulated. */
@@ -80,6 +82,19 @@ class FillStudyTest {
     FillStudy study = new FillStudy(90, StoreSize.of(2_000_000, 21, 6), 100, 1);
 
     assertThat(study.run(Fault.FULL_HALF_CORES).outageSeconds()).isZero();
+  }
+
+  /** All do come to serve. If one did not, the model would be stuck, which is not expected. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/crowd-puts-serving-listeners-out.md",
+      withExceptions = AssertionFailedError.class)
+  void soDoesACrowdOfHundreds() {
+    for (long seed = 1; seed <= 3; seed++) {
+      FillStudy study = new FillStudy(300, StoreSize.of(2_000_000, 21, 6), 100, seed);
+
+      assertThat(study.run(Fault.FULL_HALF_CORES).outageSeconds()).isZero();
+    }
   }
 
   @ParameterizedTest
