@@ -178,4 +178,4 @@ We read each hunk that removed or changed a line of a test. Apart from `SmallDis
 
 It required all four listeners to offer a checkpoint 17 s after the voters died. A change elsewhere moved its story: all four offered at 15.5 s, and the crowd then took one's places, so that one rightly offered no more.
 The test now requires each to offer within those same 17 s, and all to offer still at their end, but for one busy listener, which must begin to send.
-A second reader found our first form weaker, since it excused any number. It is still weaker for that one: nothing counts its places apart from the product's own count.
+A second reader found our first form weaker, since it excused any number. A third found that it believed the product's own count of places. That listener's messages must now show that it gave both places away in those last 4 s.

@@ -16,9 +16,33 @@ When [twenty listeners restarted](where-the-time-goes.md#the-restart) under 400,
 - `Balancer.relieve` gives the excess to prompt followers and listeners. Followers come first for a read that has an owner.
 - While several owners are late, each keeps its ranges. Its own misses then warm its pool.
 - A client sheds its queue only if reads would spend three quarters of their time in it, one timeout from now. An excess of 15% is borne for most of a minute, and one of 200% for a second, as before.
-- After a refusal for load, a client leaves that node alone for the usual time between its reads, up to 250 ms.
+- A refusal for load cuts a node's window by one read, down to one, and eight answers win that back. A small client also leaves the node alone for eight times the gap between its answers, up to a second.
 
 `ListenerShortage` is gone. An overload no longer stays with the listeners, so the voters' own limit must protect the writes.
+
+## The node
+
+`WaitLimit` lets a queue hold what has left it in the last 250 ms, and refuses further reads as they arrive. It guards a listener's disk and a voter's workers, for every port, and each native connection's share of those. A credential with under a few hundred reads waiting is not refused for the others'.
+
+A listener whose loop is full of reads from memory still stops reading first, and [refuses one read in eleven](listener-overload.md), since a refusal there costs a third of an answer.
+
+`ReadAllowance` now judges all of a voter's reads before their check, apart from checks, changes and birth tokens. It acts once writes take 10 ms more than twice their usual time for 0.3 s, where it had allowed 250 ms. A cluster that has had no listener keeps the 250 ms.
+The excess is refused, so `PacedReads` and its queue are gone.
+
+## In the models
+
+`RestartedFleetTest` runs six real dispatchers against twenty listeners with pools and cold code, at a tenth of Tessellate's speed. The followers can answer 85% of the reads. In three seeds no read fails, the slowest takes 2.2 s while the listeners are away, and under 2% miss their pool afterwards.
+A single cold listener delays no read by over 42 ms.
+
+`OverloadedCrowdTest` offers 3.2 times a peak of about 1,500 reads a second. A refusal costs a tenth of an answer there. Each figure is the answers a second, and the attempts for each answer:
+
+| After a refusal | 3 clients | 60 | 300 |
+|---|---|---|---|
+| A pause of one gap between answers | 1,662; 3.0 | 1,190; 13.7 | Not run |
+| The window is cut, and the pause is two gaps | 1,691; 1.1 | 1,236; 3.5 | 981; 6.4 |
+| **The same, with eight gaps** | 1,668; 1.1 | 1,511; 1.6 | 1,253; 3.5 |
+
+Thousands of clients were too slow to model. Where a refusal costs as much as an answer, as with lone reads from memory, only not reading helps.
 
 ## What failed
 
@@ -28,4 +52,5 @@ When [twenty listeners restarted](where-the-time-goes.md#the-restart) under 400,
 | The larger limit always follows the measured rate | A cluster that answers every 400 ms was throttled, though it had no load. That limit now shrinks only above 500 ms |
 | A node is held to the smaller limit only while its latest answers are late | It became prompt, got a whole burst, and made that wait 400 ms |
 | A follower relieves only within its prompt limit | Clients that knew of no listener yet allowed it 128 reads each. They crowded the others out, and 37,000 to 67,000 of 800,000 reads failed |
-| Late listeners relieve each other | Reads crowded onto whichever had just answered, which doubled the pings there |
+| A late listener relieves no other, even of reads that have no owner | Reads queued for 0.6 s at one listener while others had room |
+| A voter refuses every read beyond its allowance | The simulator found a caller refused that asked for one stat at a time. Such a connection now waits 100 ms |

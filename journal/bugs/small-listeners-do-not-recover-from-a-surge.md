@@ -34,7 +34,7 @@ The cost is that one client can now keep a follower's readers fully busy. We did
 `MergeBacklogTest.itRefusesSomeOfASurgeOfReads` failed before the fix. The simulator has no processors, so the test stalls a listener's merges until its write buffers are all full.
 `LoopTurnsTest` checks the share of refusals, and `BatchedReadsTest` that a connection is not read behind many waiting reads.
 
-Three cases of `ListenerOutageTest` failed before the change to the client.
+Three cases of `ListenerOutageTest` failed before the change to the client. [A later fix](overload-spreads-through-key-ranges.md) lets followers help in any overload.
 
 `ReadRoutingTest.aListenerThatReturnsColdDelaysNoReadByMuch` passes: one cold listener among warm ones is not the cause. To see it, run `bench --workload overload` against one-core listeners.
 

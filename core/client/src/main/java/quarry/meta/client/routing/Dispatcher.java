@@ -348,7 +348,7 @@ public final class Dispatcher {
     }
     boolean isOverload = reply.getCause() == Cause.OVERLOADED && call.isRead();
     if (isOverload) {
-      remote.window.onBusy(now);
+      remote.window.onRefused(remote.owedReads(), now);
     } else {
       call.onFailedAt(remote);
     }

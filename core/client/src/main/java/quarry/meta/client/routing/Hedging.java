@@ -31,7 +31,8 @@ final class Hedging {
   private static final long BUSY_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long MAX_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  private static final long MAX_OVERLOAD_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  /** The listeners and followers at which a small client may be refused in turn. */
+  private static final int NODES_TRIED = 8;
 
   /** Some twenty times what it costs to look at an attempt. */
   private static final long SEARCH_GAP_NANOS_PER_ATTEMPT = 500;
@@ -72,11 +73,12 @@ final class Hedging {
   }
 
   /**
-   * How long to leave an overloaded node alone: about the time between this client's answers. A
-   * crowd of small clients then retries no faster than it reads.
+   * How long to leave an overloaded node alone. A crowd of small clients is then refused about as
+   * often as it is answered, and no more.
    */
   long overloadPauseNanos() {
-    return hasAnswers ? Math.min(gapNanos, MAX_OVERLOAD_PAUSE_NANOS) : 0;
+    boolean isSmall = hasAnswers && NODES_TRIED * gapNanos > MIN_QUIET_NANOS;
+    return isSmall ? Math.min(NODES_TRIED * gapNanos, MAX_GAP_NANOS) : 0;
   }
 
   /** Over all nodes. */

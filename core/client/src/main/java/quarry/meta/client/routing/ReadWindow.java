@@ -40,6 +40,9 @@ final class ReadWindow {
   /** Few, since the last answer of a packet shows the most. */
   private static final int SAMPLES = 16;
 
+  /** So a node that refuses its excess gets about one read in eight too many. */
+  private static final double ACCEPTED_PER_ANSWER = 0.125;
+
   private int answers;
   private int samples;
   private double meanAnswers;
@@ -47,20 +50,25 @@ final class ReadWindow {
 
   private int size = TRIAL_READS;
   private int promptSize = TRIAL_READS;
+
+  /** Bounds both sizes after refusals, down to one read. */
+  private double accepted = MAX_READS;
+
   private boolean isLate;
 
   private boolean wasLate;
   private long lateAt;
   private boolean wasBusy;
   private long busyAt;
+  private long refusedAt;
 
   int size() {
-    return size;
+    return Math.min(size, (int) accepted);
   }
 
   /** How many reads it may owe and still answer promptly. */
   int promptSize() {
-    return promptSize;
+    return Math.min(promptSize, (int) accepted);
   }
 
   /** Whether its latest answers were not prompt. */
@@ -89,6 +97,7 @@ final class ReadWindow {
    */
   void onConnected(boolean areOthersAnswering, long now) {
     samples = 0;
+    accepted = MAX_READS;
     size = areOthersAnswering ? TRIAL_READS : FIRST_READS;
     promptSize = TRIAL_READS;
     isLate = false;
@@ -103,6 +112,7 @@ final class ReadWindow {
    */
   void onAnswered(long latencyNanos, int answersBefore, long roundTripNanos, int owed, long now) {
     answers++;
+    accepted = now - refusedAt > BUSY_NANOS ? MAX_READS : accepted + ACCEPTED_PER_ANSWER;
     samples = Math.min(SAMPLES, samples + 1);
     meanAnswers += (answers - answersBefore - meanAnswers) / samples;
     meanNanos += (Math.max(1, latencyNanos) - meanNanos) / samples;
@@ -124,7 +134,15 @@ final class ReadWindow {
     }
   }
 
-  void onBusy(long now) {
+  /** The node has refused a read for its load, and owes so many others. */
+  void onRefused(int owed, long now) {
+    boolean isFirst = accepted >= MAX_READS;
+    accepted = Math.max(1, isFirst ? owed : accepted - 1);
+    refusedAt = now;
+    onBusy(now);
+  }
+
+  private void onBusy(long now) {
     wasBusy = true;
     busyAt = now;
   }

@@ -53,6 +53,10 @@ final class Fleet {
     long polls;
     long slowestMs;
     long atVoters;
+
+    /** Counted in the period in which they came. */
+    long answers;
+
     long atLeader;
 
     double exchangesPerRead() {
@@ -435,6 +439,7 @@ final class Fleet {
             protected void complete(Reply reply, String from) {
               period.unfinished--;
               period.failed += reply.getError() == ErrorCode.OK ? 0 : 1;
+              counts.answers += reply.getError() == ErrorCode.OK ? 1 : 0;
               period.atVoters += VOTERS.contains(from) ? 1 : 0;
               period.atLeader += leader.equals(from) ? 1 : 0;
               period.slowestMs = Math.max(period.slowestMs, (now - beganAt) / 1_000_000);

@@ -16,6 +16,7 @@ import quarry.meta.simulation.world.Violation;
 @Tag("slow")
 class SparingTest {
   private static final long LIMIT_NANOS = 300 * SECONDS;
+  private static final int PLACES = 2;
   private static final String REVIEW = "journal/review-of-the-last-changes-of-0.6.0.md";
 
   private final ModelCluster cluster =
@@ -35,6 +36,7 @@ class SparingTest {
     assertThat(serving).noneMatch(SparingTest::isOffering);
     assertThat(serving)
         .allMatch(node -> node.replica().status().counters().checkpointBytesSent() == 0);
+    serving.forEach(ModelNode::forgetPlacesGiven);
     // An offer ends once the crowd has taken the listener's places, so each is watched for.
     List<ModelNode> neverOffered = new ArrayList<>(serving);
     for (int tenth = 0; tenth < 40; tenth++) {
@@ -44,6 +46,7 @@ class SparingTest {
     assertThat(neverOffered).isEmpty();
     List<ModelNode> taken = serving.stream().filter(node -> !isOffering(node)).toList();
     assertThat(taken).hasSizeLessThanOrEqualTo(areBusy ? 1 : 0);
+    assertThat(taken).allMatch(node -> node.placesGiven() >= PLACES);
     cluster.world().runFor(10 * SECONDS);
     assertThat(taken)
         .allMatch(node -> node.replica().status().counters().checkpointBytesSent() > 0);
