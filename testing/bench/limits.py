@@ -26,10 +26,11 @@ import traceback
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, contextmanager
+from pathlib import Path
 
 from full_size import Study, costs, describe, options_parser, time_since
 from full_size_cluster import Cluster, Generator, Layout
-from study import say
+from study import cluster_id, say
 from tables_part import cores, ms, stolen_seconds
 
 WRITE_WARM_UP, WRITE_SECONDS = 15, 25
@@ -50,6 +51,9 @@ def scratch_cluster(options: argparse.Namespace, workload: str) -> Iterator[Clus
     shutil.rmtree(folder / workload, ignore_errors=True)
     shutil.copytree(options.folder / workload, folder / workload, copy_function=link_or_copy)
     os.sync()
+    # By the last copy's start marks, the voters would know that these folders are old.
+    for mark in Path("/dev/shm").glob(f"quarry-meta-*/{cluster_id(folder / workload)}.*"):
+        mark.unlink()
     with closing(Cluster(argparse.Namespace(**vars(options) | {"folder": folder}), workload)) as cluster:
         cluster.bench, cluster.voter_arguments = cluster.quarry, ["--moved"]
         yield cluster
