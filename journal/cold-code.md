@@ -28,7 +28,7 @@ Each start replayed the same 440,000 writes from an idle voter. Both cores were 
 
 | | Ready after | C2 | C1 | Applying and merging |
 |---|---|---|---|---|
-| 0.6.0's start and store | 6.9, 7.6 | 3.8, 4.0 | 1.6, 1.6 | 3.0, 4.0 |
+| Before | 6.9, 7.6 | 3.8, 4.0 | 1.6, 1.6 | 3.0, 4.0 |
 | **Without Bouncy Castle, and with merges off the applying thread** | 6.4, 6.3 | 3.0, 3.1 | 1.3, 1.4 | 3.3, 3.3 |
 | And five times C2's thresholds | 6.2, 6.9 | 2.3, 2.6 | 1.4, 1.6 | 3.3, 4.1 |
 | And C1's raised too | 6.3, 6.7 | 2.2, 2.3 | 1.1, 1.1 | 3.4, 3.8 |
@@ -50,7 +50,7 @@ A pinned loop gets half of its core while C2 runs there at its priority. So a lo
 
 | C2's priority | Highest p99 of a second in the first four, ms | Seconds with a p99 over 50 ms, among the next sixteen |
 |---|---|---|
-| The loops' | 573 | 8 |
+| The loops' | 573 | 7 |
 | Low from the start | 946 | 1 |
 | **The loops', until they keep up** | 1,303 | 3 |
 
@@ -83,8 +83,8 @@ Made-up reads lost for three reasons:
 ## The slowest read after a return
 
 For 2.5 s after the listener began to serve, its loops got 0.55 of its two cores, and a quarter of their samples were in the interpreter. The core thread took 0.5, and each compiler 0.3.
-With C1 ahead of the loops the slowest read still took 0.7 to 1.5 s. Even with no C2 it took 0.4 to 0.9 s, though the listener was then normal within 2 s.
-We had expected class loading to matter, but fewer than 100 classes were left to load.
+With C1 ahead of the loops the slowest read still took 0.7 to 1.5 s, apart from one run whose voter was already behind. Even with no C2 it took 0.4 to 0.9 s, though the listener was then normal within 2 s.
+We had expected class loading to matter, but only about 150 classes were left to load.
 
 **A node that must serve within 5 s cannot also be warm by then.** Only giving it fewer reads can meet 0.1 s, and [the client does that](reads-under-overload.md) only where a follower or another listener can take the rest.
 
