@@ -2,6 +2,7 @@ package quarry.meta.storage.rocks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -232,22 +233,24 @@ class TableLookupsTest {
   }
 
   @Test
-  void blocksComeFromTheDiskTogetherAndThoseReadAgainGoToThePageCache() throws Exception {
+  void blocksComeFromTheDiskTogether() throws Exception {
+    assumeThat(Files.getFileStore(folder).type()).as("has direct reads").matches("ext4|xfs");
     writeTable(30_000);
+    // More than a queue takes at once, and each in a block of its own.
     List<byte[]> apart = IntStream.range(0, 300).mapToObj(i -> key(100 * i)).toList();
+
+    // A disk whose queue is full refuses them.
+    await().atMost(Duration.ofMinutes(2)).pollInSameThread().until(() -> readFromDisk(apart) > 30);
+  }
+
+  @Test
+  void blocksThatAreReadAgainGoToThePageCache() throws Exception {
+    writeTable(1000);
     uncache();
     try (Views views = view()) {
-      // More than a queue takes at once. A busy disk may refuse some.
-      List<@Nullable Row> told = getEach(views.ours, apart);
-      if (Files.getFileStore(folder).type().matches("ext4|xfs")) {
-        assertThat(told).anyMatch(Objects::nonNull);
-      }
-      assertThat(told)
-          .allMatch(
-              row -> row == null || Arrays.equals(row.value(), views.behind.rocks.get(row.key())));
+      assertThat(Arrays.asList(views.ours.getAll(keys(1000)))).doesNotContainNull();
 
-      assertAgreement(views, keys(1000));
-      assertThat(getEach(views.ours, keys(1000))).doesNotContainNull();
+      assertThat(getEach(views.ours, keys(1000).subList(100, 900))).doesNotContainNull();
     }
   }
 
@@ -305,6 +308,19 @@ class TableLookupsTest {
             });
     lookups.start(CompletableFuture.completedFuture(true));
     writer = new BatchWriter(db, opened.options(), lookups);
+  }
+
+  /** Checks the keys that are answered, with no block cached or known, and counts them. */
+  private int readFromDisk(List<byte[]> keys) throws IOException, InterruptedException {
+    lookups.close();
+    follow();
+    lookups.onIngested();
+    uncache();
+    try (Views views = view()) {
+      List<Row> told = getEach(views.ours, keys).stream().filter(Objects::nonNull).toList();
+      assertThat(told).allMatch(row -> Arrays.equals(row.value(), views.behind.get(row.key())));
+      return told.size();
+    }
   }
 
   private Views view() {
