@@ -59,6 +59,20 @@ Each merged the same aged levels from memory, taking turns with the old code in 
 Each commit put the ends of all runs into a tree, searched every level for each, and sorted the changed level again, under the lock that merges share. The levels are in order already, so `RunMap` now merges their ends, and `Level` inserts the new runs.
 In profiles of replays, that fell from 10% of the time of the merges' steps to 4%. A merge also reads a whole window ahead from a run's first page, since it needs them all.
 
+## All together
+
+`MergeCost.java` wrote a million times to 2 million keys that were scaled from 500 million, with runs of 1 MiB, in memory. The builds took turns while the machine was full. **No idle machine has timed this.**
+
+| | Merges' µs a write, before | After | Bytes written a write | Bytes a row of the base |
+|---|---|---|---|---|
+| `iceberg` | 9.6; 9.0; 9.0 | 8.9; 9.5; 9.8 | 1,176; 1,156 | 65.40; 64.73 |
+| The same, with both builds at once | 9.7; 9.9; 10.0; 10.7 | 8.4; 9.3; 8.3; 11.1 | | |
+| The mix | 7.9; 7.4; 7.9 | 7.2; 5.8; 6.6 | 1,027; 1,011 | 55.43; 55.49 |
+| Random names | 6.5; 6.1; 6.5 | 5.5; 4.7; 5.6 | 731; 716 | 56.66; 56.72 |
+
+So the mix and random names gain about 15%, and `iceberg`'s gain is within the noise. We did not trace why the bytes written fell, or why the last two bases grew by 0.1%.
+A real listener on two cores replayed 1.5 million writes with 18.6 and 21.2 µs of merging each before, and 19.1 after, which also shows nothing. In two turns of `StoreSpeed.java`, a read of the mix took 2.4 and 2.9 µs before, and 2.9 and 3.1 after. That is too noisy to judge.
+
 ## Tests
 
 `AgainstRocksDbTest` had no objects' records, which are the rows that now go by columns. It runs with them too. We broke the code in four ways, and it caught each. A wrong prior in a record's row was caught only by the new case.
