@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.files.DurableFiles;
 import quarry.meta.files.WholeFile;
 import quarry.meta.follow.WallClock;
 import quarry.meta.follow.WitnessedTime.Dispute;
@@ -46,8 +46,9 @@ public final class ClockNotes {
     this.clock = clock;
     String prefix = "quarry-meta-disputes-" + UUID.nameUUIDFromBytes(subject.getBytes(UTF_8)) + "-";
     this.file = folder.resolve(prefix + UUID.randomUUID() + SUFFIX);
-    try (DirectoryStream<Path> notes = Files.newDirectoryStream(folder, prefix + "*" + SUFFIX)) {
-      for (Path note : notes) {
+    for (Path note : DurableFiles.list(folder)) {
+      String name = note.getFileName().toString();
+      if (name.startsWith(prefix) && name.endsWith(SUFFIX)) {
         inherit(note);
       }
     }
