@@ -8,6 +8,6 @@ Fixed in 0.7.0. Found by a model-run review of overload.
 
 **Cost.** A leader that has just taken over from a slow one, and whose store alone hangs, is replaced after 5 s or more, where it took 1.
 
-**What remains.** A successor that serves well for 5 s, and only then builds a backlog, still gives way as slow. That needs a leader that admits only what it can finish.
+A successor that served well for 5 s, and only then built a backlog, [had another cause](overloaded-leader-starves-its-store.md).
 
 **Tests.** `SickVotersTest.soDoStallsOfApplyingThatFollowTheLead` and `aSuccessorWhoseDiskHangsIsStillReplaced`.

@@ -3,6 +3,9 @@ package quarry.meta.requests;
 import static com.google.protobuf.ByteString.copyFromUtf8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import quarry.meta.namespace.write.WriteReplies;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import java.util.ArrayDeque;
@@ -41,6 +44,7 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
   private final WritePath path =
       new WritePath(() -> namespace, log, this, this, WriteLimits.DEFAULT);
 
+  private boolean reads = true;
   private boolean commits = true;
   private long nanos;
   private long wallOffsetMs;
@@ -192,6 +196,27 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
         .isCompletedWithValueMatching(reply -> reply.getError() == ErrorCode.UNAVAILABLE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPipelineThatIsStuckOnReadsOrCommitsTakesOnlySoMuchAndTheRestIsRefused(boolean onReads) {
+    reads = !onReads;
+    commits = onReads;
+    List<Reply> refusals = new ArrayList<>();
+    int sent = 0;
+    while (refusals.isEmpty()) {
+      for (int i = 0; i < 1000; i++) {
+        path.write(delete("k" + sent++), refusals::add);
+      }
+      nanos += 90_000_000;
+      run();
+    }
+
+    assertThat(refusals).containsOnly(WriteReplies.OVERLOADED);
+    assertThat(path.waitNanos()).isPositive();
+    assertThat(path.door(new RequestCounters()).admits("", 0, false)).isFalse();
+    assertThat(sent).isLessThan(onReads ? 60_000 : 140_000);
+  }
+
   @Test
   void anIdleLeaderLogsTheTimeOnceASecond() {
     long index = log.last().getIndex();
@@ -341,7 +366,9 @@ class WritePathTest implements WritePath.Threads, Leadership, Clock {
 
   @Override
   public void read(Runnable task) {
-    tasks.add(task);
+    if (reads) {
+      tasks.add(task);
+    }
   }
 
   @Override

@@ -5,6 +5,8 @@ import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
+import quarry.meta.simulation.cluster.Node;
+import org.junit.jupiter.api.Test;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,8 @@ import quarry.meta.simulation.world.Probe;
 class WriteOverloadTest {
   private static final WriteLimits SMALL =
       new WriteLimits(8, 1 << 20, 4000, 1, 16, 4096, 65_536, Duration.ofMinutes(10), 2000);
+
+  private static final int BATCHES = 100;
 
   private final List<Reply> outcomes = new ArrayList<>();
   private int sent;
@@ -70,6 +74,35 @@ class WriteOverloadTest {
 
     assertThat(story.world.probes()).contains(Probe.WRITE_REFUSED_UNPARSED);
     assertThat(story.term()).isEqualTo(term);
+  }
+
+  @Test
+  void aSlowListenerSlowsBulkWritesAndNoOthers() {
+    Story story = new Story(1, 3, 1);
+    long usual = timeOfBatches(story);
+    Node listener = node(story.cluster.machine("l1"));
+    story.every(2100 * MILLIS, () -> listener.stallApply(2 * SECONDS));
+    for (long end = story.world.now() + 5 * SECONDS; story.world.now() < end; ) {
+      timeOfBatches(story);
+      assertThat(story.write()).isLessThan(50 * MILLIS);
+    }
+    assertThat(timeOfBatches(story)).isGreaterThan(2 * usual);
+
+    listener.machine().kill();
+    story.world.runFor(6 * SECONDS);
+    timeOfBatches(story);
+    assertThat(timeOfBatches(story)).isLessThan(3 * usual / 2);
+  }
+
+  private static long timeOfBatches(Story story) {
+    long start = story.world.now();
+    List<Reply> replies = new ArrayList<>();
+    for (int i = 0; i < BATCHES; i++) {
+      story.workload.writeAt(node(story.leader()), Requests.bulk(), replies::add);
+    }
+    story.await(() -> replies.size() == BATCHES);
+    assertThat(replies).allMatch(reply -> reply.getError() == ErrorCode.OK);
+    return story.world.now() - start;
   }
 
   private Story flooded(long seed, double faultChance) {

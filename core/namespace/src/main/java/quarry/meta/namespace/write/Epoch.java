@@ -16,6 +16,9 @@ public final class Epoch {
   /** Their cache entries are fetched together, and the processor's cache must hold them. */
   private static final int MAX_GATHERED_KEYS = 128;
 
+  /** Writes are submitted many at a time, and those that have had their turn should all fit. */
+  private static final int NEARLY_FULL_EIGHTHS = 7;
+
   private final AppliedState state;
   private final WriteLimits limits;
   private final LeaderAnswers answers;
@@ -131,12 +134,12 @@ public final class Epoch {
 
   /**
    * Returns how much {@linkplain PendingWrite#work work} waits for the readers, the quorum or the
-   * apply step, or the greatest number if memory is full. Writes that wait for others' locks do not
+   * apply step, or the greatest number if memory is nearly full. Writes that wait for others' locks do not
    * count, since later ones can pass them.
    */
   public long backlog() {
     retireApplied();
-    return isFull()
+    return holdsEighths(NEARLY_FULL_EIGHTHS)
         ? Long.MAX_VALUE
         : undecided.readingWork() + drafts.backlog(state.views().position().index());
   }
@@ -199,6 +202,12 @@ public final class Epoch {
   }
 
   private boolean isFull() {
-    return heldKeys >= limits.heldKeys() || heldBytes >= limits.heldBytes() || old.isFull();
+    return holdsEighths(8);
+  }
+
+  private boolean holdsEighths(long eighths) {
+    return 8L * heldKeys >= eighths * limits.heldKeys()
+        || 8 * heldBytes >= eighths * limits.heldBytes()
+        || old.isFull();
   }
 }
