@@ -10,6 +10,6 @@ Fixed in 0.7.0. Found by independent model-run testing of the limits.
 
 **Result.** On a shared machine, the same load got 6,071 batches a second done, of a peak of 5,746. Of 103,516 failures, 2 had an unknown outcome.
 
-**Cost.** Writes that wait together lose their order once some of them must fail. None was promised. A write that is not sent usually fails only at its deadline.
+**Cost.** Writes that wait together lose their order once some of them must fail. None was promised. A write that is not sent fails only once most of its time has passed.
 
 **Tests.** `OverloadTest.atThreeTimesTheLeadersPeakMostOfThatPeakIsStillWritten`, and the client's and the simulator's `WriteOverloadTest`.

@@ -5,16 +5,16 @@ import static quarry.meta.simulation.Story.node;
 import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
-import quarry.meta.simulation.cluster.Node;
-import org.junit.jupiter.api.Test;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import quarry.meta.namespace.write.WriteLimits;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.requests.Forwarder;
 import quarry.meta.simulation.cluster.Machine;
+import quarry.meta.simulation.cluster.Node;
 import quarry.meta.simulation.cluster.Setup;
 import quarry.meta.simulation.load.HttpWrites;
 import quarry.meta.simulation.load.Requests;

@@ -8,18 +8,11 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import quarry.meta.protocol.Replies;
 import quarry.meta.protocol.wire.Cause;
 import quarry.meta.protocol.wire.Reply;
 
 /** Sends each call to the right node, and holds it while there is none. */
 final class Router {
-  private static final String TOO_MANY_WRITES =
-      "writes are arriving faster than the leader can answer them";
-
-  private static final Reply NO_TIME_LEFT =
-      Replies.overloaded("Too little time was left to send it; " + TOO_MANY_WRITES);
-
   final Discovery discovery;
   final WriteSession session;
   final Balancer balancer;
@@ -365,7 +358,7 @@ final class Router {
     } else if (call.isRead()) {
       return balancer.problem();
     } else if (WriteLanes.takes(call) && writes.of(call, now).isBusy(now)) {
-      return TOO_MANY_WRITES;
+      return WriteLane.TOO_MANY;
     }
     Remote leader = leader();
     return leader == null ? discovery.problem() : "the last known leader, " + leader.problem();
@@ -393,7 +386,7 @@ final class Router {
     }
     WriteLane lane = WriteLanes.takes(call) ? writes.of(call, now) : null;
     if (lane != null && lane.isHopeless(call, now)) {
-      call.finish(NO_TIME_LEFT, "");
+      call.finish(WriteLane.NO_TIME_LEFT, "");
     }
     if (call.done) {
       return true;

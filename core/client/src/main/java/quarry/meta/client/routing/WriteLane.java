@@ -6,13 +6,20 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Reply;
 
 /**
  * One caller's ordinary writes, or its bulk ones, while they wait for the leader. They leave in
- * order for as long as all can be answered in time. Once the oldest cannot, the newest go first: in
- * order, each would leave just too late. See journal/write-admission.md.
+ * order for as long as all can be answered in time. Once the oldest cannot, it fails, and the
+ * newest go first: in order, each would leave just too late. See journal/write-admission.md.
  */
 final class WriteLane {
+  static final String TOO_MANY = "writes are arriving faster than the leader can answer them";
+
+  static final Reply NO_TIME_LEFT =
+      Replies.overloaded("Too little time was left to send it; " + TOO_MANY);
+
   /** Threads make their calls in one order, and hand them over in another. */
   private static final long DISORDER_NANOS = MILLISECONDS.toNanos(20);
 
@@ -31,8 +38,12 @@ final class WriteLane {
 
   private boolean isDisordered;
 
+  /** The deadline of the last write that waited until it was hopeless. */
+  private long overloadedUntil;
+
   WriteLane(RandomGenerator random, long now) {
     this.window = new WriteWindow(random, now);
+    this.overloadedUntil = now;
   }
 
   /** Whether a write must wait behind others. */
@@ -78,11 +89,17 @@ final class WriteLane {
     while (!retries.isEmpty() && trySend.test(retries.getFirst())) {
       retries.removeFirst();
     }
-    while (retries.isEmpty() && !fresh.isEmpty()) {
-      boolean isOverloaded = isHopeless(fresh.getFirst(), now);
-      if (!trySend.test(isOverloaded ? fresh.getLast() : fresh.getFirst())) {
-        return;
-      } else if (isOverloaded) {
+    // Ended at their deadlines instead, a pause of the process would leave them in doubt.
+    while (!fresh.isEmpty() && isHopeless(fresh.getFirst(), now)) {
+      Call oldest = fresh.removeFirst();
+      overloadedUntil = oldest.done ? overloadedUntil : oldest.deadline;
+      oldest.finish(NO_TIME_LEFT, "");
+    }
+    boolean isOverloaded = now - overloadedUntil < 0;
+    while (retries.isEmpty()
+        && !fresh.isEmpty()
+        && trySend.test(isOverloaded ? fresh.getLast() : fresh.getFirst())) {
+      if (isOverloaded) {
         fresh.removeLast();
       } else {
         fresh.removeFirst();

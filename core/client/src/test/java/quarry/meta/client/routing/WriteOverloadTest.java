@@ -41,8 +41,8 @@ class WriteOverloadTest {
 
     assertThat(count(during, ErrorCode.OK)).isGreaterThan(2 * 10_000 * 95 / 100);
     assertThat(count(during, ErrorCode.OUTCOME_UNKNOWN)).isZero();
-    assertThat(during.stream().mapToLong(write -> write.tookMs).max().orElseThrow())
-        .isLessThan(TIMEOUT_MS + 50);
+    assertThat(during.stream().filter(write -> write.code() != ErrorCode.OK))
+        .allMatch(write -> write.tookMs < TIMEOUT_MS * 2 / 3);
     assertThat(count(soonAfter, ErrorCode.OK)).isEqualTo(soonAfter.size());
     assertThat(count(later, ErrorCode.OK)).isEqualTo(later.size());
     assertThat(later.get(later.size() - 1).tookMs).isLessThan(1000);

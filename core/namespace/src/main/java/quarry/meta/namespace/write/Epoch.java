@@ -134,8 +134,8 @@ public final class Epoch {
 
   /**
    * Returns how much {@linkplain PendingWrite#work work} waits for the readers, the quorum or the
-   * apply step, or the greatest number if memory is nearly full. Writes that wait for others' locks do not
-   * count, since later ones can pass them.
+   * apply step, or the greatest number if memory is nearly full. Writes that wait for others' locks
+   * do not count, since later ones can pass them.
    */
   public long backlog() {
     retireApplied();
