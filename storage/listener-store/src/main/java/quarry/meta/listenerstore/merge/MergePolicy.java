@@ -57,6 +57,12 @@ public final class MergePolicy {
   /** A merge takes in no further level or run beyond this many of the base's runs. */
   private static final int MAX_MERGE_RUNS = 8;
 
+  /**
+   * One into the base also stops at this many write buffers. The flushes during a longer one would
+   * fill every level above it, and then wait for its end. See journal/following-the-log.md.
+   */
+  private static final int MAX_BASE_MERGE_BUFFERS = 10;
+
   /** A delete will free a row below, and until then lists must step over both. */
   private static final int EXTRA_BYTES_PER_DELETE = 128;
 
@@ -70,6 +76,7 @@ public final class MergePolicy {
   private final Predicate<Claim> isFree;
   private final double flushed;
   private final long maxMergeBytes;
+  private final long maxBaseMergeBytes;
 
   /** What the upper levels may hold, and what they do, as {@link #burden}. */
   private final double allowed;
@@ -86,6 +93,7 @@ public final class MergePolicy {
     this.isFree = isFree;
     flushed = limits.bufferBytes() * FLUSHED_SHARE;
     maxMergeBytes = MAX_MERGE_RUNS * limits.runBytes();
+    maxBaseMergeBytes = Math.min(maxMergeBytes, MAX_BASE_MERGE_BUFFERS * limits.bufferBytes());
     long base = levels.get(RunSet.BASE).bytes();
     allowed = base > SMALL_BASE_FLUSHES * flushed ? MAX_SHARE_OF_BASE * base : 0;
     held = levels.stream().limit(RunSet.BASE).mapToLong(level -> burden(level.runs())).sum();
@@ -226,7 +234,7 @@ public final class MergePolicy {
     for (int count = first.runsIn(first.top()).size() + 1; count <= runs.size(); count++) {
       Column wider = plan(first.top(), runs.subList(0, count), ratio);
       if (wider == null
-          || wider.bytes() > maxMergeBytes
+          || wider.bytes() > maxBytesInto(wider.target())
           || wider.target() < widest.target()
           || (widest.isMove() && !wider.isMove())
           || !isFree.test(wider.claim())) {
@@ -269,7 +277,12 @@ public final class MergePolicy {
   }
 
   private boolean fits(Column column, List<Run> below) {
-    return below.isEmpty() || column.bytes() + Column.bytesOf(below) <= maxMergeBytes;
+    return below.isEmpty()
+        || column.bytes() + Column.bytesOf(below) <= maxBytesInto(column.target() + 1);
+  }
+
+  private long maxBytesInto(int level) {
+    return level == RunSet.BASE ? maxBaseMergeBytes : maxMergeBytes;
   }
 
   /** The deletes of large rows never fill a level, so they sink for the room that they free. */
