@@ -44,6 +44,22 @@ A single cold listener delays no read by over 42 ms.
 
 Thousands of clients were too slow to model. Where a refusal costs as much as an answer, as with lone reads from memory, only not reading helps.
 
+## With real processes
+
+`restart.py` ran on an idle machine with five voters of three cores, and eight one-core listeners with pools of 24 MiB for 2 million keys. There were 160,000 reads and 10,000 writes a second, with TLS. The listeners were started 3 s after the kill, and served about 9 s later.
+The two builds alternated, and differed only in these changes. The old build's first run was cut off, since it had to build its tools.
+
+| | Old, two runs | New, three runs |
+|---|---|---|
+| Failed reads | 77,944; 0 | 0; 0; **563,943** |
+| Worst second's read p99, of every second one | 4.5; 3.7 s | 2.6; 1.7 s; failures |
+| Most reads a second that needed a listener's disk | 39,000; 44,000 | 18,000; 16,000; 7,000 |
+| Write p99 | 87; 73 ms | 49; 15; 63 ms |
+| Calm read p50; p99 | 5 to 6; 19 to 24 ms | 5 to 6; 18 to 25 ms |
+
+In the bad run the client shed its whole backlog a few seconds before the listeners served. The backlog had about reached the generator's limit of calls in flight, and a full client began to shed at once. It now sheds only by the backlog's growth since it began. A test shows that, but the real run was not repeated.
+**Writes still miss their p99 of 25 ms in two runs of three.** Single seconds had pauses of over 100 ms, which the voters' limit does not act on. No voter refused a read. The fleet was too small to show the lasting collapse.
+
 ## What failed
 
 | Tried, in the models | What happened |

@@ -31,7 +31,6 @@ final class LoadShedding {
   private int sampledLength;
   private int growingSamples;
   private long growingSince;
-  private long waitBeforeGrowth;
   private boolean turnedAway;
   private boolean hasShed;
   private boolean hasEmptied;
@@ -68,14 +67,13 @@ final class LoadShedding {
   private void sample(ArrayDeque<Call> reads, boolean nodesAreBusy, long now) {
     boolean grew = nodesAreBusy && (turnedAway || reads.size() > sampledLength);
     growingSamples = grew ? growingSamples + 1 : 0;
-    if (!grew) {
+    if (waitOfOldest(reads, now) < ALLOWED_WAIT_NANOS) {
       growingSince = now;
-      waitBeforeGrowth = waitOfOldest(reads, now);
     }
     boolean begins =
         growingSamples >= SAMPLES
             && waitOfOldest(reads, now) > BEGIN_WAIT_NANOS
-            && (turnedAway || willRunOut(reads.getFirst(), now));
+            && willRunOut(reads.getFirst(), now);
     samplesLeft = begins || (hasShed && !hasEmptied) ? SAMPLES : Math.max(0, samplesLeft - 1);
     hasShed = false;
     hasEmptied = false;
@@ -84,10 +82,13 @@ final class LoadShedding {
     turnedAway = false;
   }
 
-  /** Whether, one timeout from now, reads would spend most of their time in the queue. */
+  /**
+   * Whether, one timeout from now, reads would spend most of their time in the queue. It goes by
+   * the whole backlog's growth, of which one busy second says little.
+   */
   private boolean willRunOut(Call oldest, long now) {
     double waited = (double) oldest.waitedNanos(now);
-    double growth = (waited - waitBeforeGrowth) / (now - growingSince);
+    double growth = waited / (now - growingSince);
     return waited / oldest.timeoutNanos + growth > 0.75;
   }
 

@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.routing.ScriptedCluster.Node;
 import quarry.meta.client.routing.ScriptedCluster.Result;
@@ -96,6 +98,24 @@ class ListenerOutageTest {
     listeners.forEach(ListenerOutageTest::kill);
     offer(12_000, 7);
     restartAll(7);
+
+    assertThat(failures()).isZero();
+  }
+
+  /** The calls that the host turns away fail at once, so shedding could only add to them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMildBacklogSurvivesADoubledSecondAndAFullClient(boolean isFull) {
+    listeners.forEach(ListenerOutageTest::kill);
+    offer(9000, 7);
+    offer(1000, 5);
+    for (int tenth = 0; tenth < 15; tenth++) {
+      offer(100, isFull ? 6 : 12);
+      if (isFull) {
+        cluster.dispatcher.onTurnedAway();
+      }
+    }
+    restartAll(6);
 
     assertThat(failures()).isZero();
   }
