@@ -69,3 +69,7 @@ We had expected the restart to cost a few hundred thousand reads, as it did at 2
 3. Then the listener's headroom for writes. At 40,000 a second of the mix it was not the limit here.
 
 `ledgerview verify` was stopped at 70% by our own time limit, so it gave no verdict.
+
+## After the work on speed
+
+The question is whether the same twenty listeners now recover from a restart at the brief's load, and what the changes did to the other phases. The collapse showed only with twenty pools and a real network, so the cluster is the same.
