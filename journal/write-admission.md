@@ -14,7 +14,10 @@ These ran once each on a shared machine, where rates vary twofold. Three voters 
 | 100,000 batches in flight: rise of the term; share of the peak done | 3; 16% | 0; over 100% |
 | 20,000 puts in flight at one-core voters: handovers in 155 s; slowest put | 2; 4.2 s | 0; 1.4 s |
 
-A share of over 100% only shows that the compiler was still at work when the peak was measured.
+A second run of the three held too: 137% with no failure in doubt, no rise of the term, and no handover.
+At three times the peak for 30 s, batches got 104% and then 135% of it done, and single puts 128% and 220%. The leader stayed, and no call failed from 3 s afterwards.
+
+**The peak itself was not compared on an idle machine.** A share of over 100% only shows that the compiler was still at work when the peak was measured.
 
 In mixed releases, four clients offered about 2.6 times the peak with the default timeout, beside one that sent 50 puts a second. No checked read was wrong. In each pair, a doubled second and a killed leader at 0.4 of the peak failed no call.
 
