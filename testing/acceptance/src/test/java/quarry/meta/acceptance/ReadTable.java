@@ -85,7 +85,7 @@ final class ReadTable {
                   + " Snapshot.cursor Snapshot.estimatedObjects Snapshot.ranges Snapshot.close"
                   + " Snapshot.digest Snapshot.settings Snapshot.isLimited Snapshot.timeMs"
                   + " Snapshot.otherRowsLevel Snapshot.oldReset Snapshot.unwatchedTime"
-                  + " withObjectModel bucketsWithUnprovedMarks"),
+                  + " withObjectModel withObjectModelButNoVersions bucketsWithUnprovedMarks"),
           Way.S3,
           words(
               "PutObject CopyObject DeleteObject DeleteObjects CreateBucket DeleteBucket"
