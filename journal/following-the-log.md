@@ -62,6 +62,22 @@ A real two-core listener followed one voter, with 20 million keys of `iceberg` a
 | 40,000 writes/s: failed reads; most staleness | 168,760; 1.4 s | 0; 0.0 s |
 | Restarted behind 1.1 million writes: ready after | 40 s | 24 s |
 
+### On an idle machine
+
+The two commits took turns on 32 cores, three times each. Two such clusters ran side by side on one disk, at 20,000 writes/s, and were timed for 8 s after 20 s of warm-up. No wrong answer was reported.
+**The steps at 45,000 and 80,000 writes/s did not run,** because starting the clusters took longer than we had allowed. So this entry does not show that those rates hold.
+
+| | Helpers | Now |
+|---|---|---|
+| Four cores, 50,000 reads/s: read p99, ms | 10.0; 8.7; 85.5* | 49.2*; 8.5; 9.5 |
+| The cores that merged at the reads' priority | 0.46; 0.34; 0.54 | 0.05; 0.04; 0.02 |
+| Two cores, 20,000 lone reads/s: those that the listener answered | 11,161; 8,024; 301* | 14,802*; 19,639; 15,486 |
+| Their p99, s | No result; 7.0; no result | 7.6*; 1.4; 3.2 |
+
+\* The host kept the processors waiting for over 60 s in all.
+
+Both two-core listeners were overloaded, with the compiler still taking 0.3 to 0.5 of a core. So their rows say nothing of a warm listener's p99.
+
 ## Long merges on small listeners
 
 The smallest listener still stopped applying for a second at a time, with its merges taking a fifth of its core. Its buffers are 5 MB, and one merge into the base took up to 256 MB. The flushes that arrived meanwhile filled every level above it, and then waited for its end.
