@@ -52,7 +52,7 @@ final class JobPlanner {
   private static final double MAX_TOP_OF_POOL = 1 / 8.0;
 
   /** All that a plan depends on. Claims end only with a commit, which changes the runs. */
-  private record Situation(RunSet runs, boolean flushWaits, boolean isShort) {}
+  private record Situation(RunSet runs, boolean flushWaits, boolean isShort, boolean isDeep) {}
 
   private interface Plan {
     @Nullable Job in(Situation now) throws IOException;
@@ -145,22 +145,25 @@ final class JobPlanner {
 
   private Situation situation() {
     return new Situation(
-        contents.runs(), contents.fullBuffers() > 0 && !commits.isFlushing(), isShort);
+        contents.runs(),
+        contents.fullBuffers() > 0 && !commits.isFlushing(),
+        isShort,
+        Feature.DEEP_LISTENER_STORE.isOnAt(formatLevel.getAsInt()));
   }
 
   private @Nullable Job flushIn(Situation now) throws IOException {
-    MergePolicy policy = policy(now.runs, _ -> true);
+    MergePolicy policy = policy(now, _ -> true);
     isOverdue = policy.chooseOverdue() != null;
     Claim claim = Claim.ofLevel(policy.top());
     return isOverdue || !commits.isFree(claim) ? null : mergeInto(policy.top(), null, claim);
   }
 
   private @Nullable Job mergeIn(Situation now) throws IOException {
-    MergePolicy whole = policy(now.runs, _ -> true);
+    MergePolicy whole = policy(now, _ -> true);
     Column overdue = now.flushWaits ? whole.chooseOverdue() : null;
     Claim flush = now.flushWaits && overdue == null ? Claim.ofLevel(whole.top()) : null;
     MergePolicy free =
-        policy(now.runs, claim -> commits.isFree(claim) && (flush == null || !flush.meets(claim)));
+        policy(now, claim -> commits.isFree(claim) && (flush == null || !flush.meets(claim)));
     Column column =
         overdue == null || commits.isFree(overdue.claim()) ? overdue : free.chooseOverdue();
     column = column != null ? column : free.choose(now.isShort);
@@ -189,10 +192,9 @@ final class JobPlanner {
     return spare != null ? spare : new WaitingPages(pool, ReadAhead.forOneWalk(pool, limits));
   }
 
-  private MergePolicy policy(RunSet runs, Predicate<Claim> isFree) {
-    boolean isDeep = Feature.DEEP_LISTENER_STORE.isOnAt(formatLevel.getAsInt());
-    int highest = isDeep ? 0 : RunSet.LEVELS - Manifest.FEW_LEVELS;
-    return new MergePolicy(runs.levels(), highest, limits, isFree);
+  private MergePolicy policy(Situation now, Predicate<Claim> isFree) {
+    int highest = now.isDeep ? 0 : RunSet.LEVELS - Manifest.FEW_LEVELS;
+    return new MergePolicy(now.runs.levels(), highest, limits, isFree);
   }
 
   /**

@@ -106,6 +106,33 @@ class WorkersTest {
     }
   }
 
+  /** The level rises between the plan of a flush and that of the merge which it awaits. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noFlushWaitsForAMergeThatAnUpgradeHasCalledOff(int seed) {
+    random.setSeed(seed);
+    RunStore old = load(folder, FormatLevel.OLDEST_SERVED);
+    for (int step = 0; step < 100; step++) {
+      List<Row> batch = batch();
+      try (RunStore raised = open(folder.crash(random), FormatLevel.OLDEST_SERVED)) {
+        raised.write(batch);
+        raised.requestFlush();
+        AtomicInteger looks = new AtomicInteger(1 + step % 3);
+        raised.followFormatLevel(
+            () -> looks.getAndDecrement() > 0 ? FormatLevel.OLDEST_SERVED : FormatLevel.NEWEST);
+        for (int idleSteps = 0; idleSteps < 10; ) {
+          idleSteps += raised.maintain() ? 0 : 1;
+        }
+        double backlog = raised.backlog();
+        // Or else closing would wait for ever too.
+        raised.setShortOfSpace(true);
+        assertThat(backlog).isZero();
+      }
+      old.write(batch);
+      old.flush();
+    }
+  }
+
   @Test
   void mergesThatAreBehindGetEveryCore() {
     RunStore store = load(folder, FormatLevel.NEWEST);
