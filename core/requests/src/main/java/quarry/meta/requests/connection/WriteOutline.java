@@ -22,6 +22,7 @@ record WriteOutline(long id, String forwardedFor, long session, boolean isBulk) 
       Request.WRITE_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
   private static final int CALLER_KEY_ID =
       Request.CALLER_KEY_ID_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
+  private static final int SESSION = WriteId.SESSION_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_VARINT;
   private static final int BATCH =
       Write.BATCH_FIELD_NUMBER << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
@@ -37,7 +38,7 @@ record WriteOutline(long id, String forwardedFor, long session, boolean isBulk) 
       switch (tag) {
         case ID -> id = in.readUInt64();
         case CALLER_KEY_ID -> forwardedFor = in.readString();
-        case WRITE_ID -> session = WriteId.parseFrom(in.readByteArray()).getSession();
+        case WRITE_ID -> session = readSession(in);
         case WRITE -> {
           isWrite = true;
           isBulk = countBatchOps(in) >= PendingWrite.MIN_BULK_KEYS;
@@ -46,6 +47,21 @@ record WriteOutline(long id, String forwardedFor, long session, boolean isBulk) 
       }
     }
     return isWrite ? new WriteOutline(id, forwardedFor, session, isBulk) : null;
+  }
+
+  /** The frame has not been weighed, so no part of it may be parsed into a message. */
+  private static long readSession(CodedInputStream in) throws IOException {
+    long session = 0;
+    int afterId = in.pushLimit(in.readRawVarint32());
+    for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
+      if (tag == SESSION) {
+        session = in.readUInt64();
+      } else {
+        in.skipField(tag);
+      }
+    }
+    in.popLimit(afterId);
+    return session;
   }
 
   private static int countBatchOps(CodedInputStream in) throws IOException {
