@@ -54,7 +54,7 @@ The layouts were checked against the source of RocksDB 11.8.1, and `TableLookups
 - **The invariant.** Every write that a view includes is in the published tables, or its key is noted as unflushed or discarded. The tables may lag behind compactions, since the view's snapshot keeps its rows.
 - **A task reads up to 128 rows.** `mincore` tells which blocks are in the page cache, and the others go to the disk together. A row that has been read waits at most 1 ms for the rest, so a stalled read holds up only its own write.
 - **Reads pass the page cache by only if the store is larger than it.** A block that is wanted twice in a short time still goes through it, or deleting a folder in order would read each block forty times.
-- **The copies give way.** With RocksDB's own, they stay under 75% of the room, and take at most an eighth of the file descriptors.
+- **The copies give way.** With RocksDB's own, they stay under 75% of the room, leave the process [128 MiB below its limit](bugs/copies-of-indexes-kill-a-voter.md), and take at most an eighth of the file descriptors.
 
 ## Each change alone
 

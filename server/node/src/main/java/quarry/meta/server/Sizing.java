@@ -1,6 +1,5 @@
 package quarry.meta.server;
 
-import com.sun.management.OperatingSystemMXBean;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -11,6 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import quarry.meta.consensus.Peer;
 import quarry.meta.consensus.ReplicaSettings;
+import quarry.meta.listenerstore.io.ProcessMemory;
 import quarry.meta.listenerstore.run.StoreLimits;
 import quarry.meta.namespace.NamespaceOptions;
 import quarry.meta.namespace.read.Pins;
@@ -68,7 +68,7 @@ final class Sizing {
 
   private final NodeConfig config;
   private final NodeConfig.Tuning tuning;
-  private final long limitBytes = machineBytes();
+  private final long limitBytes = ProcessMemory.limitBytes();
   private final long heapBytes = Math.min(Runtime.getRuntime().maxMemory(), limitBytes / 2);
 
   Sizing(NodeConfig config) {
@@ -171,15 +171,11 @@ final class Sizing {
   /** Most of what the JVM leaves, up to 64 GiB with the largest default heap. */
   static long defaultMemoryBytes() {
     long heap = Runtime.getRuntime().maxMemory();
-    long spare = (machineBytes() - heap - RUNTIME_BYTES) / 4 * 3;
+    long spare = (ProcessMemory.limitBytes() - heap - RUNTIME_BYTES) / 4 * 3;
     return Math.clamp(spare, RocksStore.SMALL_MEMORY_BYTES, POOL_PER_HEAP_BYTE * heap);
   }
 
   /** Respects a container's limit. */
-  private static long machineBytes() {
-    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-  }
-
   BudgetLimits budget() {
     long descriptors =
         ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix

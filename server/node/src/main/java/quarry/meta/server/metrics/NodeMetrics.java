@@ -1,23 +1,18 @@
 package quarry.meta.server.metrics;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
-import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.replica.Replica;
 import quarry.meta.listenerstore.RunStore;
+import quarry.meta.listenerstore.io.ProcessMemory;
 import quarry.meta.listenerstore.page.PagePool;
 import quarry.meta.protocol.budget.Budget;
 import quarry.meta.protocol.budget.BudgetLimits;
@@ -158,20 +153,8 @@ public final class NodeMetrics {
         .orElse(0.0);
   }
 
-  /** Leaves out files, whose pages the kernel can take back. 0 where there is no Linux to ask. */
   private static double memoryRatio() {
-    try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"), ISO_8859_1)) {
-      long kibibytes =
-          lines
-              .filter(line -> line.startsWith("RssAnon:"))
-              .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-              .sum();
-      return 1024.0
-          * kibibytes
-          / ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    } catch (IOException notLinux) {
-      return 0;
-    }
+    return (double) ProcessMemory.residentBytes() / ProcessMemory.limitBytes();
   }
 
   private static double heapBytes() {

@@ -7,6 +7,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.TableProperties;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import quarry.meta.listenerstore.io.ProcessMemory;
 import quarry.meta.storage.UnusableFolderException;
 import quarry.meta.storage.rocks.lookup.TableLookups;
 
@@ -34,11 +35,15 @@ final class IndexMemory implements TableLookups.Room {
   private static final int PERCENT_PER_WARNING = 5;
   private static final int FULL_PERCENT = 90;
 
+  /** For what grows faster than the copies can give way, and for pages that await the disk. */
+  private static final long KEPT_FREE_BYTES = 128 << 20;
+
   private static final String ADVICE =
       "Give this node more memory; see \"Memory and settings\" in docs/operations/deploying.md";
 
   private final RocksDB db;
   private final long roomBytes;
+  private final long limitBytes = ProcessMemory.limitBytes();
   private long nextWarningPercent = FIRST_WARNING_PERCENT;
 
   IndexMemory(RocksDB db, long roomBytes) {
@@ -93,6 +98,11 @@ final class IndexMemory implements TableLookups.Room {
   @Override
   public long forCopies() throws RocksDBException {
     return roomBytes / 100 * FIRST_WARNING_PERCENT - usedBytes();
+  }
+
+  @Override
+  public long unused() {
+    return limitBytes - ProcessMemory.residentBytes() - KEPT_FREE_BYTES;
   }
 
   @Override

@@ -83,6 +83,8 @@ class TableLookupsTest {
   private BatchWriter writer;
   private volatile long roomForCopies = Long.MAX_VALUE;
   private volatile long roomForRows;
+  private volatile long unused = Integer.MAX_VALUE;
+  private volatile long mostCopies = Long.MAX_VALUE;
 
   @BeforeEach
   void create() throws IOException {
@@ -271,6 +273,42 @@ class TableLookupsTest {
   }
 
   @Test
+  void copiesGiveWayWhenTheProcessNearsItsLimitThoughNoTableChanges() throws Exception {
+    writeTable(1000);
+    try (Views views = view()) {
+      awaitAnswersWithoutRocksDb(views, keys(1000));
+
+      unused = -1;
+
+      await().until(() -> openFiles() == 1);
+      assertAgreement(views, keys(1000));
+    }
+  }
+
+  @Test
+  void noCopyIsLoadedThatTheProcessHasNoMemoryFor() throws Exception {
+    unused = 100;
+
+    writeTable(1000);
+
+    try (Views views = view()) {
+      keys(1000).forEach(views.ours::get);
+      assertThat(views.behind.asked).isEqualTo(1000);
+    }
+  }
+
+  @Test
+  void olderTablesGiveUpTheirDescriptorsToNewOnes() throws Exception {
+    mostCopies = 2;
+
+    for (int table = 0; table < 4; table++) {
+      writeTable(100);
+    }
+
+    await().until(() -> openFiles() == 4 + 2 * mostCopies);
+  }
+
+  @Test
   void anOpenViewKeepsNoTableThatHasBeenCompactedAway() throws Exception {
     writeTable(1000);
     writeTable(1000);
@@ -299,6 +337,16 @@ class TableLookupsTest {
               @Override
               public long forCopies() {
                 return roomForCopies;
+              }
+
+              @Override
+              public long unused() {
+                return unused;
+              }
+
+              @Override
+              public long mostCopies() {
+                return mostCopies;
               }
 
               @Override

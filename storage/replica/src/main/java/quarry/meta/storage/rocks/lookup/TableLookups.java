@@ -30,12 +30,6 @@ public final class TableLookups implements AutoCloseable {
   /** Tables that RocksDB has deleted keep their space for about this long. */
   private static final long PERIOD_MS = 100;
 
-  /** Each that is loaded takes two descriptors, so together they take an eighth at most. */
-  private static final long MAX_TABLES =
-      ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-          ? unix.getMaxFileDescriptorCount() / 16
-          : 0;
-
   /** The memory that RocksDB's own filters and indexes leave, in bytes. */
   public interface Room {
     /** Before they take any. */
@@ -44,8 +38,21 @@ public final class TableLookups implements AutoCloseable {
     /** For second copies of them. Keys of a table that has none are left to RocksDB. */
     long forCopies() throws RocksDBException;
 
-    /** For those copies and the page cache together. */
+    /**
+     * What the process may still take, or if negative must give back. The rest is worked out from
+     * the settings, and misses what compactions, the allocator and outdated copies hold.
+     */
+    long unused();
+
+    /** For the copies and the page cache together. */
     long forRows() throws RocksDBException;
+
+    /** Each copy takes two descriptors, so this many take an eighth. */
+    default long mostCopies() {
+      return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+          ? unix.getMaxFileDescriptorCount() / 16
+          : 0;
+    }
   }
 
   /** One thread's hold on the tables, for lookups at one sequence number. */
@@ -185,9 +192,9 @@ public final class TableLookups implements AutoCloseable {
   private void follow() {
     try {
       long changes = db.getLongProperty("rocksdb.current-super-version-number");
-      if (changes != followed) {
+      if (changes != followed || (heldBytes() > 0 && room.unused() < 0)) {
         followed = changes;
-        refresh(MAX_TABLES);
+        refresh(room.mostCopies());
       }
     } catch (RocksDBException e) {
       LOG.warn("Cannot tell whether the tables have changed", e);
@@ -198,9 +205,11 @@ public final class TableLookups implements AutoCloseable {
   private void refresh(long mostToLoad) {
     try {
       long forCopies = room.forCopies();
-      TableSet tables = relist(forCopies);
+      long unused = room.unused();
+      TableSet tables = relist(Math.min(forCopies, heldBytes() + unused));
       try {
-        long left = forCopies - tables.heldBytes();
+        // The copies that this set has dropped are still in memory.
+        long left = Math.min(forCopies - tables.heldBytes(), unused);
         for (Table table : tables.tables().stream().limit(mostToLoad).toList()) {
           if (isOn && table.index() == null) {
             table.load(left);
@@ -217,9 +226,13 @@ public final class TableLookups implements AutoCloseable {
     }
   }
 
+  private synchronized long heldBytes() {
+    return newest.heldBytes();
+  }
+
   private synchronized TableSet relist(long roomBytes) throws RocksDBException {
     TableSet old = newest;
-    newest = old.relist(db, roomBytes);
+    newest = old.relist(db, roomBytes, room.mostCopies());
     release(old);
     var _ = newest.retain();
     return newest;

@@ -41,8 +41,11 @@ final class TableSet {
     return new TableSet(0, List.of(), -1, 0);
   }
 
-  /** Lists the tables as they are now. It shares as many loaded ones with this set as fit. */
-  TableSet relist(RocksDB db, long roomBytes) throws RocksDBException {
+  /**
+   * Lists the tables as they are now. Of the first {@code mostLoaded}, it shares as many loaded
+   * ones with this set as fit.
+   */
+  TableSet relist(RocksDB db, long roomBytes, long mostLoaded) throws RocksDBException {
     // In this order: a write moves from the active buffer to a full one, and then to a table.
     long latest = db.getLatestSequenceNumber();
     boolean isAllFlushed =
@@ -55,6 +58,7 @@ final class TableSet {
     long left = roomBytes;
     long size = 0;
     int level = 0;
+    int place = 0;
     // They come in the order in which RocksDB searches them.
     for (LiveFileMetaData file : db.getLiveFilesMetaData()) {
       if (file.level() == 0 || file.level() != level) {
@@ -62,8 +66,8 @@ final class TableSet {
         level = file.level();
       }
       Table old = known.get(file.fileName());
-      Table table =
-          old != null && old.heldBytes() <= Math.max(0, left) ? old.retain() : new Table(file);
+      long allowed = place++ < mostLoaded ? Math.max(0, left) : 0;
+      Table table = old != null && old.heldBytes() <= allowed ? old.retain() : new Table(file);
       listed.getLast().add(table);
       left -= table.heldBytes();
       size += file.size();
