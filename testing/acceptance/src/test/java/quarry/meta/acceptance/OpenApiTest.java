@@ -68,10 +68,24 @@ class OpenApiTest {
   }
 
   /**
-   * The examples are in an order in which they succeed. The cluster is shared, so it is left alone.
+   * It needs a cluster of its own: some examples read every bucket, which a versioned one would
+   * refuse them, and uploads would shut older readers out of the stream.
    */
   @Test
-  void eachExampleWorksAndEveryFieldOfItsReplyIsDescribed() throws Exception {
+  void eachExampleWorksAndEveryFieldOfItsReplyIsDescribed(@TempDir Path dir) throws Exception {
+    LocalCluster own =
+        LocalCluster.start(new ClusterSpec(dir).voters(1).listeners(1).small().withoutLedgerview());
+    try {
+      node = own.describe().listeners().getFirst().http();
+      checkExamplesInOrder();
+      checkExamplesOfUploads();
+    } finally {
+      own.discard();
+    }
+  }
+
+  /** They are in an order in which they succeed. */
+  private void checkExamplesInOrder() throws Exception {
     JsonNode pin = JSON.nullNode();
     for (Map.Entry<String, JsonNode> operation : operations.entrySet()) {
       ObjectNode example = example(operation.getKey());
@@ -85,27 +99,18 @@ class OpenApiTest {
     }
   }
 
-  /** They would shut older readers out of the shared cluster's stream. */
-  @Test
-  void soDoThoseOfUploads(@TempDir Path dir) throws Exception {
-    LocalCluster own =
-        LocalCluster.start(new ClusterSpec(dir).voters(1).listeners(0).small().withoutLedgerview());
-    try {
-      node = own.describe().nodes().getFirst().http();
-      post("create-bucket", example("create-bucket").without("quotaBytes"));
-      for (String name : operations.keySet()) {
-        JsonNode operation = Objects.requireNonNull(operations.get(name));
-        if (tagOf(operation).equals("uploads")) {
-          JsonNode id = post("begin-upload", example("begin-upload")).get("uploadId");
-          post("put-part", example("put-part").set("uploadId", id));
-          ObjectNode example = example(name);
-          assertDescribed(
-              operation.at("/responses/200"),
-              post(name, example.has("uploadId") ? example.set("uploadId", id) : example));
-        }
+  private void checkExamplesOfUploads() throws Exception {
+    post("create-bucket", example("create-bucket").without("quotaBytes"));
+    for (String name : operations.keySet()) {
+      JsonNode operation = Objects.requireNonNull(operations.get(name));
+      if (tagOf(operation).equals("uploads")) {
+        JsonNode id = post("begin-upload", example("begin-upload")).get("uploadId");
+        post("put-part", example("put-part").set("uploadId", id));
+        ObjectNode example = example(name);
+        assertDescribed(
+            operation.at("/responses/200"),
+            post(name, example.has("uploadId") ? example.set("uploadId", id) : example));
       }
-    } finally {
-      own.discard();
     }
   }
 
