@@ -18,9 +18,12 @@ A sweep deletes a blob only on the leader's word. It offers each location that i
 
 The first fix asked every bucket whether dropped blobs wait, before the snapshot and after it, and put the sweep off if any did. That read cannot be pinned. So a blob was still lost if a drop, the snapshot, an import that names it and `migration finish` all fell between the two questions. A second snapshot would only have needed a second migration.
 
+The second fix skipped the offers when no bucket counted blobs. Independent model-run testing emptied the only bucket during its migration and turned its counts off, and the sweep deleted both of the blobs that it kept. Now such a sweep waits for a bucket that counts, unless its snapshot shows that no bucket has used the object model.
+
 ## Test
 
 `ObjectStoreMishapsTest.aSweepSparesABlobWhoseOnlyHolderNoSnapshotShows`. It sweeps while the blob is hidden, which is the state that the race gave the snapshot. No test has the race's own timing.
+`aSweepWaitsWhileNoBucketCanTellItOfSuchAHolder` has no bucket that counts.
 
 ## Cost
 

@@ -183,13 +183,17 @@ public final class Collector {
     return start;
   }
 
-  /** Takes out the files that a snapshot shows, and returns any bucket that counts blobs. */
-  private Optional<String> spareVisible(Set<Path> files) {
+  /**
+   * Takes out the files that a snapshot shows. Returns a bucket that counts blobs, or none if no
+   * bucket can have a holder that is hidden.
+   */
+  private Optional<String> spareVisible(Set<Path> files) throws IOException {
     try (Snapshot snapshot = metadata.snapshot()) {
       if (snapshot.isLimited()) {
         throw new IllegalStateException("a sweep needs a credential for all buckets");
       }
       List<String> counting = new ArrayList<>();
+      boolean mayHide = false;
       for (BucketDetails bucket : snapshot.describeBuckets("")) {
         String name = bucket.info().name();
         forEachBlob(
@@ -199,6 +203,10 @@ public final class Collector {
         if (bucket.countsBlobs()) {
           counting.add(name);
         }
+        mayHide |= bucket.usesObjectModel();
+      }
+      if (counting.isEmpty() && mayHide && !files.isEmpty()) {
+        throw new IOException("the sweep waits until some bucket counts blobs");
       }
       // Where the store has a folder, it will abort an upload that a killed sweep has left.
       return counting.stream().max(Comparator.comparing(blobs::hasFolder));

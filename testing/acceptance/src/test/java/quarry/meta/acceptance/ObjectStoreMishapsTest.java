@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.CopyOp;
 import quarry.meta.client.DeleteOp;
 import quarry.meta.client.Op;
@@ -416,6 +417,37 @@ class ObjectStoreMishapsTest extends ExampleStoreFixture {
 
     awaitOnlyLiveBlobs();
     assertThat(get("row")).isEqualTo("data");
+  }
+
+  @Test
+  void aSweepWaitsWhileNoBucketCanTellItOfSuchAHolder() throws Exception {
+    ClusterSpec spec = new ClusterSpec(dir.resolve("own")).voters(1).listeners(0);
+    LocalCluster own = LocalCluster.start(spec.withoutLedgerview().small());
+    AccessKeys keys = AccessKeys.of(ProxySite.ACCESS_KEY, ProxySite.SECRET);
+    try (QuarryClient other = QuarryClient.builder(own.describe().addresses()).build();
+        ExampleStore its = new ExampleStore(other, dir.resolve("its-blobs"), keys, 0);
+        S3Client caller = ExampleStore.s3(its.endpoint).build()) {
+      caller.createBucket(r -> r.bucket(bucket));
+      caller.putObject(r -> r.bucket(bucket).key("k"), RequestBody.fromBytes(DATA));
+      other.migrations().begin(bucket);
+      caller.deleteObject(r -> r.bucket(bucket).key("k"));
+      other.updateBucket(bucket, BucketUpdate.of().countBlobs(false));
+
+      its.startCollector(HOUR);
+      await()
+          .atMost(MixedCluster.PATIENCE)
+          .during(Duration.ofSeconds(3))
+          .failFast("it swept", () -> Files.exists(its.folder.resolve(".cursor")))
+          .until(() -> ExampleStore.blobs(its.folder, bucket).size() == 1);
+      other.updateBucket(bucket, BucketUpdate.of().countBlobs(true));
+      its.awaitCollector();
+      assertThat(ExampleStore.blobs(its.folder, bucket)).hasSize(1);
+
+      other.migrations().finish(bucket);
+      ExampleStore.awaitOnlyLiveBlobs(other, its.folder, bucket);
+    } finally {
+      own.discard();
+    }
   }
 
   /** Under 0.5.0 a plain bucket takes a freed location at once, as it now does after 15 minutes. */
