@@ -29,11 +29,11 @@ So if the job has neither listed nor read that file, or if no listener gives the
 
 ## Tests
 
-`test_a_removal_that_is_wider_than_the_glob_spares_what_came_later` and the four after it in `python/tests/test_removals.py`, in a small tree and in a large one.
+`test_a_removal_that_is_wider_than_the_glob_spares_what_came_later` and the five after it in `python/tests/test_removals.py`, in a small tree and in a large one.
 
 ## Cost
 
 One more request for a glob of a tree that is not remembered, and memory for up to 1,000 more names. A wider removal in a large tree also stats its files in batches. Neither was timed.
 In a large tree, a job that removes old files which it never saw is now refused, even with no other writer. It can call `invalidate_cache()`, or remove the folder without a pattern. The tests' large cases read those files first for that reason.
 
-A pattern that names a folder of which the glob showed nothing is taken at its word there.
+The same holds for a new file in a folder where the glob matched nothing, since only a small tree shows whether that folder is new too. The second fix still removed such a file, as independent model-run testing found.

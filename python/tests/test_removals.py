@@ -183,10 +183,11 @@ def test_a_removal_that_is_wider_than_the_glob_spares_what_came_later(
     next_millisecond()
     other.write("in/1/new", "in/2/new", "in/new")
     fs.glob(f"{bucket}/{glob}")
-    if tree == "large" and recursive:
-        with pytest.raises(OSError, match="nothing was removed, since .*/in/1/new may have arrived"):
-            fs.rm(f"{bucket}/{removal}", recursive=True)
-        fs.cat_file(f"{bucket}/in/1/new")
+    if tree == "large":  # It cannot tell which newcomers s3fs would take.
+        for key in sorted({"in/1/new", "in/2/new"} - set(left)):
+            with pytest.raises(OSError, match=f"nothing was removed, since .*/{key} may have arrived"):
+                fs.rm(f"{bucket}/{removal}", recursive=recursive)
+            fs.cat_file(f"{bucket}/{key}")
     fs.rm(f"{bucket}/{removal}", recursive=recursive)
     assert other.keys() == left
 
@@ -213,6 +214,18 @@ def test_a_wider_removal_spares_a_newcomer_with_an_earlier_time(cluster, fs, buc
         assert other.keys() == ["in/a.csv", "in/b.csv", "in/new"]
     fs.rm(f"{bucket}/in/*" + ".csv" * (tree == "large"))
     assert other.keys() == ["in/new"]
+
+
+@pytest.mark.parametrize("dated", [{}, {"modifiedMs": 1000}], ids=["its own time", "an earlier time"])
+def test_a_removal_spares_a_newcomer_in_a_folder_where_the_glob_matched_nothing(
+        cluster, fs, bucket, other, tree, dated):
+    other.write("in/1/a.csv", "in/2/_SUCCESS")
+    fs.glob(f"{bucket}/in/*/*.csv")
+    next_millisecond()
+    cluster.put(bucket, [{"key": "in/2/new.json", "size": 0, "etag": "e", **dated}])
+    with pytest.raises(OSError, match="nothing was removed" if tree == "large" else r"/in/2/\*\.json$"):
+        fs.rm(f"{bucket}/in/2/*.json")
+    assert other.keys() == ["in/1/a.csv", "in/2/_SUCCESS", "in/2/new.json"]
 
 
 def test_a_wider_removal_takes_what_another_glob_has_shown(fs, bucket, other, tree):

@@ -46,8 +46,10 @@ class _Tree:
     forgotten: set[str] = field(default_factory=set)
 
     def lacked(self, path: str) -> bool:
+        """Of a large tree, any folder may have been there."""
         folder = _parent(path)
-        return (path not in self.present and folder in self.present and folder not in self.forgotten
+        return (path not in self.present and folder not in self.forgotten
+                and (folder in self.present or self.at_ms is not None)
                 and path.count("/") <= self.depth)
 
     def completed_by(self, modified_ms: Mapping[str, int]) -> "_Tree":
