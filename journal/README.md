@@ -110,6 +110,9 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [archive-keeps-what-any-node-has](archive-keeps-what-any-node-has.md) | The archiver fetches any part of a gap, and replays a lost first base | Yes |
 | [merging-less](merging-less.md) | Each key range of a listener's store merges at its own pace | Yes |
 | [merging-on-several-cores](merging-on-several-cores.md) | A listener that is behind merges several key ranges at once | Yes |
+| [following-the-log](following-the-log.md) | Flushes run beside merges, and the store's debt sets how many cores work | Yes |
+| [cheaper-rows](cheaper-rows.md) | What a row costs a listener's merges, and three designs that lost | Yes |
+| [a-copy-keeps-its-gains](a-copy-keeps-its-gains.md) | The log is held for a copy, and serving listeners come before a crowd | Yes |
 
 ## Interfaces and credentials
 

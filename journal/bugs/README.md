@@ -7,17 +7,18 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A stalled put of the example store could name a freed blob](stalled-put-outlasts-the-leaders-memory.md) |
 | fixed | [A listing of versions started a key again after its null version](version-listing-restarts-a-key.md) |
 | fixed | [A sweep deleted a blob that another bucket held](sweep-misses-other-buckets.md) |
 | fixed | [A sweep deleted the blobs that a migration kept](sweep-during-a-migration.md) |
 | fixed | [The example store applied a retried copy over a later put](store-repeats-a-copy.md) |
 | fixed | [The example store ignored a write's deadline](store-ignores-deadlines.md) |
 | fixed | [A refused put in steps announced live blobs as free](refused-import-frees-parts-in-flight.md) |
-| open | [Python's removal takes new files that the job's glob did not cover](python-wider-removal-takes-new-files.md) |
+| fixed | [Python's removal takes new files that the job's glob did not cover](python-wider-removal-takes-new-files.md) |
 | fixed | [Python's move truncates a large file that has grown](python-move-truncates-a-large-file.md) |
 | fixed | [Python's move lets files meet at a name that ends with a slash](python-move-meets-at-a-slash.md) |
 | fixed | [Python's move deletes files that it did not copy](python-move-deletes-what-it-did-not-copy.md) |
-| narrowed | [A JSON collector that knew no versions freed the blob of one](old-json-collector-frees-a-kept-version.md) |
+| fixed | [A JSON collector that knew no versions freed the blob of one](old-json-collector-frees-a-kept-version.md) |
 | fixed | [The import of 0.5.0 was still served at format level 4](old-import-is-served.md) |
 | fixed | [A migration garbled headers outside ASCII](migration-garbles-headers.md) |
 | fixed | [`import` gives a removed version's id to another](import-reuses-version-ids.md) |
@@ -159,10 +160,12 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| narrowed | [A mirror that dies while its database is down forgets a drift](killed-mirror-forgets-a-drift.md) |
+| fixed | [Another cluster's export reused the id of a removed version](foreign-export-reuses-an-id.md) |
 | narrowed | [A mirror that stands by drops what its clock saw](standby-drops-what-its-clock-saw.md) |
 | narrowed | [An archiver that dies before its next manifest forgets a drift](killed-archiver-forgets-a-drift.md) |
 | fixed | [Python's move of two lists skipped a folder, and said nothing](python-move-of-lists-skips-a-folder.md) |
-| narrowed | [Python's mapper took an error for a missing key](python-mapper-hides-errors.md) |
+| fixed | [Python's mapper took an error for a missing key](python-mapper-hides-errors.md) |
 | fixed | [A slow mirror or archiver stores a dispute as ended, though it goes on](slow-reader-stores-a-dispute-as-ended.md) |
 | fixed | [Reads of versions ignored `requiringCompleteBuckets()`](versions-ignore-a-required-mark.md) |
 | fixed | [A mirror that cannot read its archive confirms what the archiver disputed](unread-archive-confirms-a-drift.md) |
@@ -311,6 +314,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [One malformed frame could exhaust a crowded leader's heap](door-parses-an-unweighed-id.md) |
 | fixed | [Two headers of WebSocket give a GET eight bytes of the next request](websocket-keys-give-a-get-a-body.md) |
 | fixed | [A tenant's versioning stops a mirror and an archiver of 0.5.0](versioning-stops-an-old-mirror.md) |
 | fixed | [The change stream shows a tenant the earlier bucket of its name](stream-shows-a-former-tenants-keys.md) |
@@ -357,6 +361,14 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [Raising the format level could stop a listener's flushes](an-upgrade-stops-a-listeners-flushes.md) |
+| fixed | [Reads waited for seconds at a node that refused almost none](reads-wait-seconds-at-a-node.md) |
+| fixed | [Restarted listeners stayed overloaded, beside idle followers](overload-spreads-through-key-ranges.md) |
+| fixed | [A flood of small batches unseated one leader after another](flood-of-batches-unseats-leaders.md) |
+| fixed | [A listener waits minutes for a voter that sends nothing, although another listener offers](copy-waits-minutes-for-a-silent-voter.md) |
+| fixed | [A small listener with four children never catches up](parent-has-no-time-to-catch-up.md) |
+| narrowed | [A crowd of empty listeners puts those that serve out of service](crowd-puts-serving-listeners-out.md) |
+| narrowed | [A node that falls behind during its catch-up copies the store again](trimmed-log-costs-a-copy.md) |
 | fixed | [A run of large writes filled the smallest listener's heap](write-buffers-fill-the-smallest-heap.md) |
 | fixed | [A tenant's `compare` never ends after one of its buckets was deleted](tenants-compare-never-ends.md) |
 | fixed | [A read of many keys that began again also went on in its closed view](restarted-read-keeps-its-old-waits.md) |
@@ -519,6 +531,12 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| narrowed | [A voter's reads could slow its writes by a quarter of a second](voters-reads-slow-their-writes.md) |
+| narrowed | [A bulk job put the listeners out of service](bulk-job-outruns-the-listeners.md) |
+| fixed | [One long merge stopped a small listener](a-long-merge-stops-a-small-listener.md) |
+| fixed | [A listener fell behind the log with idle cores](the-writer-takes-turns-with-merges.md) |
+| fixed | [An overloaded leader starved its own store, and the lead kept moving](overloaded-leader-starves-its-store.md) |
+| fixed | [In an overload, every write left the client just too late](overloaded-writes-all-leave-too-late.md) |
 | open | [A batch of 300 operations can be too heavy for a versioned bucket](versioned-batch-of-300-is-too-heavy.md) |
 | fixed | [A listing that listeners cannot read gets 503 for good](unreadable-listing-gets-503-for-good.md) |
 | fixed | [The undo of a mass delete fails once the markers are removed](undo-fails-after-removing-markers.md) |
