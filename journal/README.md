@@ -38,7 +38,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [batched-reads](batched-reads.md) | The reads of a packet share a call, and are decoded and answered in reused arrays | Yes. Buffers of each loop's own were removed |
 | [routing-by-key-range](routing-by-key-range.md) | Listeners keep their own key ranges in memory, busy clients read from the owners, and both prefer their zone | Yes |
 | [listener-overload](listener-overload.md) | An overloaded listener stops reading first, and refuses at most one read in eleven | Yes |
-| [listener-outage](listener-outage.md) | Followers take the overflow while half of the listeners are away or cold, and voters keep their pacing | Yes |
+| [listener-outage](listener-outage.md) | Followers take the overflow while half of the listeners are away or cold, and voters keep their pacing | No. [Reads under overload](reads-under-overload.md) replaced it |
 | [restarting-listeners](restarting-listeners.md) | What a restart costs, when a listener starts to serve, and why its buffers stay large | Yes |
 | [mass-fill](mass-fill.md) | A filling listener keeps its checkpoint, and a crowd neither copies from small listeners nor pushes them down the tree | Yes |
 | [starved-listeners](starved-listeners.md) | Optional moves displace nobody by size, and a busy one-core listener leaves new copies to the voters | Yes. Pacing copies by lag lost |
@@ -57,6 +57,8 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [waiting-in-batches](waiting-in-batches.md) | A read waits for the disk in its batch | Yes |
 | [lone-callers](lone-callers.md) | Traces of lone callers, a shortcut past Netty for short TLS messages, and the figures of 0.6.0 at full size | Yes |
 | [lone-requests](lone-requests.md) | What the collector and the request path cost lone callers | Partly |
+| [reads-under-overload](reads-under-overload.md) | A node gets only the reads that it has shown it can answer, and followers take the rest | Yes |
+| [cold-code](cold-code.md) | What a cold node spends its time on, and why it makes up no reads | Partly |
 
 ## Writes
 
@@ -78,6 +80,8 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [five-times-the-writes](five-times-the-writes.md) | What limits writes at 100,000 a second | Partly |
 | [table-b-before-0.6.0](table-b-before-0.6.0.md) | Runs with data in memory beside 0.5.0, and what following costs | A measurement |
 | [overload](overload.md) | Which collapses under overload are fixed, and what the others need | Partly |
+| [write-admission](write-admission.md) | The leader admits only what it can finish soon, and the client sends only what can be answered in time | Yes |
+| [old-records](old-records.md) | A voter searches RocksDB's tables itself, and reads a batch's blocks together | Yes |
 
 ## Storage
 

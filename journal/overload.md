@@ -1,14 +1,16 @@
 # What an overload still costs
 
-Independent model-run testing of the limits found six collapses in 0.6.0, with no wrong answer. Memory is bounded nearly everywhere, and waiting time almost nowhere.
+Independent model-run testing of the limits found six collapses in 0.6.0, with no wrong answer. Memory was bounded nearly everywhere, and waiting time almost nowhere.
+[One admission for writes](write-admission.md) and [windows for reads](reads-under-overload.md) now bound the waits.
 
 | Collapse | State |
 |---|---|
 | Dead listeners' readers lock writers out | [Fixed](bugs/readers-take-the-writers-connections.md) |
-| Clients stay stuck after a surge | [Fixed](bugs/late-calls-starve-the-client.md) |
-| A lasting overload moves the leader again and again | [Narrowed](bugs/busy-leader-is-taken-for-hung.md). Each successor serves well until its merges fall behind. |
-| With a timeout of 3 s, twice the peak leaves 1% of the goodput | Open. The client sends its oldest write first, so each leaves just too late, and the leader does all the work for it. `OverloadTest.atThreeTimesTheLeadersPeakMostOfThatPeakIsStillWritten` is expected to fail. |
-| A flood of batches unseats one leader after another | Open. Refused batches are parsed first, and a full collection then outlasts the followers' patience. |
-| A bulk job puts a small listener out of service | Open. The leader admits more than a listener can follow. |
+| Clients stay stuck after a surge | [Late calls](bugs/late-calls-starve-the-client.md) were one cause. We called it fixed then, but a later run failed 46,443 calls from 15 to 40 s after the surge. That was never traced. It has not shown since the client's writes got a window. |
+| A lasting overload moves the leader again and again | [Fixed](bugs/overloaded-leader-starves-its-store.md) |
+| With a timeout of 3 s, twice the peak leaves 1% of the goodput | [Fixed](bugs/overloaded-writes-all-leave-too-late.md) |
+| A flood of batches unseats one leader after another | [Fixed](bugs/flood-of-batches-unseats-leaders.md) |
+| A bulk job puts a small listener out of service | [Narrowed](bugs/bulk-job-outruns-the-listeners.md). The listener stays in service, but in one run of three the client shed 3% of its reads. |
 
-The open ones need a leader that admits only what it can finish soon, and a client that sends only what can be answered in time. [A restart of all listeners](where-the-time-goes.md#the-restart) needs the same for reads.
+**We meant to end with fewer mechanisms, and ended with more.** `WriteInbox`, `MergeDebt`, `ListenerShortage`, `PacedReads` and several queues went. The admission, its paces, the client's lanes and the log's leases came.
+Reads and writes still have a window each in the client, which could be one.

@@ -64,7 +64,7 @@ We had expected the restart to cost a few hundred thousand reads, as it did at 2
 
 ## What to do first
 
-1. A listener must not run out of heap in an overload. [That is fixed](bugs/waiting-reads-keep-write-buffers.md), by a reproduction on one machine. The twenty have not run again. [That is fixed](bugs/waiting-reads-keep-write-buffers.md).
+1. A listener must not run out of heap in an overload. [That is fixed](bugs/waiting-reads-keep-write-buffers.md), by a reproduction on one machine.
 2. Give a restarted listener work only as fast as its pool and its code warm up, and let clients use idle followers beside late listeners.
 3. Then the listener's headroom for writes. At 40,000 a second of the mix it was not the limit here.
 
