@@ -14,3 +14,8 @@ It also compares a latest delete marker, which nothing did, and the order of the
 **Cost.** More memory for each key that differs, within the same limit. It was not timed.
 
 **Tests.** In `CompareTest`: `aWriteToAnotherVersionOfTheSameSizeExcusesNoLostOne`, `aWriteExcusesOneRowThoughAllAreAlike`, `versionsAreInTheOrderThatTheInventoryProves` and `aLatestMarkerThatTheInventoryLacksIsADifference`.
+
+## What remains
+
+A row is paired with any version that has its bytes and is dated within the margin of two clocks. So a write that soon after a lost version, even after the inventory began, can stand in for it, and all markers are alike. Independent model-run testing lost a version of 22 keys with random histories, and `compare` missed one that way.
+The times cannot tell the two apart. Their order sometimes could, but `VersionOrder` leaves out whatever has come since the inventory. No fix has been tried. `CompareTest.aNewMarkerDoesNotStandInForOneThatWasLostJustBefore` is expected to fail.

@@ -28,6 +28,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.client.BucketUpdate;
 import quarry.meta.client.Cursor;
 import quarry.meta.client.DeleteOp;
@@ -249,6 +250,26 @@ class CompareTest {
 
     assertThat(run.err()).contains("has a delete marker that the inventory lacks");
     assertThat(run.code()).isEqualTo(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/compare-excuses-a-lost-version.md",
+      withExceptions = AssertionError.class)
+  void aNewMarkerDoesNotStandInForOneThatWasLostJustBefore() throws IOException {
+    client.updateBucket(bucket, BucketUpdate.of().enableVersioning());
+    Receipt lost = client.delete(bucket, "a");
+    beginInventory();
+    client.delete(bucket, "a");
+    List<ObjectVersion> listed = client.versions().list(ListQuery.of(bucket)).versions();
+    String rows =
+        "key,size,etag,modified,isLatest,isDeleteMarker\na,,,%s,true,true\na,,,%s,false,true\n"
+            .formatted(listed.getFirst().object().modified(), listed.getLast().object().modified());
+    client.delete(bucket, DeleteOp.of("a").versionId(lost.versionId().orElseThrow()));
+    Instant asOf = beginInventory();
+    client.delete(bucket, "a");
+
+    assertThat(compare(asOf, rows).code()).isNotZero();
   }
 
   @Test
