@@ -13,11 +13,13 @@ Nothing had been committed, so nothing was lost. It has not been tried on real p
 In 6028146, `status` said to stop all voters, and to create or restore every one on an empty folder. That is the way out.
 In 6040338 one voter was on a wrong folder again, and `status` said that a majority had lost data, and to restore a backup.
 
+Seed 2229, which is among those that CI runs, tells the same story since writes are admitted differently. Four of five voters restart on wrong folders 1.5 ms after the first election.
+
 ## Cause
 
 The leader names each start that answers it, so its log named the starts on the wrong folders. Those entries could not commit.
 The real folders were still blank, and had never run under those start ids. `RollCall.wasCreatedAgain` therefore counted them as lost, which stopped the only voter with entries. That voter in turn refused the blank logs its vote.
-With that rule switched off, both seeds pass.
+With that rule switched off, all three seeds pass.
 
 The checker said "at format level 1", and we first suspected the rules of that level. It says so of any cluster that has yet to commit a higher level.
 
@@ -29,3 +31,6 @@ A first leader could instead put off naming starts that were not in its roll cal
 ## Tests
 
 `MistakenFoundersTest.theClusterStartsOnceTheyAreBackFromWrongFolders` is expected to fail. The other tests there show that the same restarts on the right folders do no harm, and that the stopped cluster has committed nothing and says what to do.
+
+`SeedsTest.theSeedWithWrongFoldersBeforeTheFirstCommitPasses` is expected to fail too. A sweep in `SeedsTest` still runs and reports seed 2229, and lets it fail only in this state. Any other seed that meets the bug fails the sweep.
+We rejected excusing the state in the checker for progress: every seed that met it would have counted as passed, unseen. If a change gives seed 2229 another story, delete its two tests and its exception.
