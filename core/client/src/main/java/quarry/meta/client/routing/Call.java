@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import quarry.meta.protocol.Operation;
 import quarry.meta.protocol.Operations;
 import quarry.meta.protocol.Replies;
+import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.ErrorCode;
 import quarry.meta.protocol.wire.Reply;
 import quarry.meta.protocol.wire.Request;
@@ -99,7 +100,7 @@ public abstract class Call {
     this.request = request;
     this.timeoutNanos = timeoutNanos;
     this.kind = kindOf(request);
-    this.keys = Math.max(1, request.getWrite().getBatch().getOpsCount());
+    this.keys = keysOf(request.getWrite().getBatch());
     this.pass = kind == Kind.ADMIN ? new AdminPass() : null;
     this.node = isRead() ? node : null;
     this.retry = retry || !isRead();
@@ -186,6 +187,15 @@ public abstract class Call {
   /** Whether a node that takes long over this call is in trouble. */
   final boolean isPrompt() {
     return kind == Kind.QUICK_READ || kind == Kind.WRITE;
+  }
+
+  /** A rename changes two keys, and the leader counts both when it tells bulk writes apart. */
+  private static int keysOf(Batch batch) {
+    int keys = 0;
+    for (int i = 0; i < batch.getOpsCount(); i++) {
+      keys += batch.getOps(i).hasRename() ? 2 : 1;
+    }
+    return Math.max(1, keys);
   }
 
   private static Kind kindOf(Request request) {

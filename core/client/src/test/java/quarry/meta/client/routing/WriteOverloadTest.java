@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import quarry.meta.client.routing.ScriptedCluster.Result;
 import quarry.meta.protocol.Limits;
 import quarry.meta.protocol.Replies;
@@ -13,6 +15,7 @@ import quarry.meta.protocol.wire.Batch;
 import quarry.meta.protocol.wire.BatchOp;
 import quarry.meta.protocol.wire.Delete;
 import quarry.meta.protocol.wire.ErrorCode;
+import quarry.meta.protocol.wire.Rename;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.protocol.wire.Write;
 
@@ -98,12 +101,17 @@ class WriteOverloadTest {
         .hasSize(1);
   }
 
-  @Test
-  void oneCallersRefusedFloodAndRefusedBulkWritesDelayNoOtherWrite() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneCallersRefusedFloodAndRefusedBulkWritesDelayNoOtherWrite(boolean renames) {
     Request flood = WRITE.toBuilder().setCallerKeyId("flood").build();
+    BatchOp rename = BatchOp.newBuilder().setRename(Rename.getDefaultInstance()).build();
     Batch.Builder ops =
         Batch.newBuilder()
-            .addAllOps(Collections.nCopies(Limits.BULK_KEYS, BatchOp.getDefaultInstance()));
+            .addAllOps(
+                renames
+                    ? Collections.nCopies(Limits.BULK_KEYS / 2, rename)
+                    : Collections.nCopies(Limits.BULK_KEYS, BatchOp.getDefaultInstance()));
     Request bulk = Request.newBuilder().setWrite(Write.newBuilder().setBatch(ops)).build();
     leader.script =
         request ->
