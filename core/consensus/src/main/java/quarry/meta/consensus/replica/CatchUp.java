@@ -14,6 +14,7 @@ import quarry.meta.consensus.ReplicaStatus;
 import quarry.meta.consensus.catchup.CheckpointReceiver;
 import quarry.meta.consensus.catchup.CheckpointSource;
 import quarry.meta.consensus.catchup.LogLeases;
+import quarry.meta.consensus.catchup.Slip;
 import quarry.meta.consensus.catchup.Sparing;
 import quarry.meta.consensus.check.ReadChecks;
 import quarry.meta.consensus.relay.RelayTree;
@@ -40,6 +41,7 @@ final class CatchUp {
   private final ReadChecks checks;
   private final Sparing sparing;
   private final LogLeases leases;
+  private final Slip slip = new Slip();
 
   /** Present from when the replica finds that it needs a checkpoint until one is installed. */
   private @Nullable CheckpointReceiver receiver;
@@ -95,7 +97,7 @@ final class CatchUp {
           new CheckpointReceiver(settings, host, progress, voters, source, new ReceiverOwner());
     }
     hasCaughtUp = receiver == null && (hasCaughtUp || checks.gate().isServing());
-    boolean slipping = isSlipping();
+    boolean slipping = isSlipping(now);
     source.holdBack(slipping);
     tree.holdBackFromFilling(slipping);
     applier.holdLogAfter(leases.heldAfterIndex(applier.space().logBytes(), now));
@@ -108,17 +110,10 @@ final class CatchUp {
     return Math.min(receiverAt, source.poll(now));
   }
 
-  /**
-   * Whether this is a listener that is falling behind, or has only just stopped serving. It then
-   * sends nothing for a copy's sake. One that stays behind all the same has another cause.
-   */
-  private boolean isSlipping() {
-    if (progress.isVoter() || !hasCaughtUp) {
-      return false;
-    }
-    long staleness = checks.gate().stalenessNanos();
-    long limit = checks.gate().maxLagNanos();
-    return staleness > limit / 4 && staleness / 3 <= limit;
+  private boolean isSlipping(long now) {
+    return !progress.isVoter()
+        && hasCaughtUp
+        && slip.isSlipping(checks.gate().stalenessNanos(), checks.gate().maxLagNanos(), now);
   }
 
   /**
