@@ -83,3 +83,16 @@ What independent model-run testing suspected from the code and did not show. The
 - After all voters go back to old disks, versions repeat, and a stale `ifVersion` matched in three runs of three. That is [fixed](bugs/versions-repeat-after-old-disks.md).
 - By reading, an S3 delete that repeats an SDK's id gets the first delete's index, even if the key was put and deleted since. A stale read from that index could find the object.
 - Read, not run: in a plaintext cluster, `TrialDials` counts as a client. At a voter that is full of clients, each dial can evict the oldest connection of the busiest address, or count as a refusal.
+
+## From testing the admission, the merges and the copies of 0.7.0
+
+These are model-written, from reading or from runs on a crowded machine.
+
+- An overload on disks of 1,000 operations a second moved the lead two and three times, and once without direct reads. Up to 4,096 of those can queue at the disk, which may look like a hang.
+- A node forwards all tenants' JSON and S3 writes on one connection, and windows count keys, not bytes. Beside one tenant's large batches, another's put took 0.3 to 1.7 s.
+- With the JVM flags of `up --small`, that flood moved the lead 13 times in 25 s.
+- `BulkPace` recovers only while bulk writes wait, so a job long after a lag can take 32 s to reach its full pace.
+- A batch of 1,000 checks and one put counts as one key at the admission.
+- `LastingViews.limit` counts runs that await deletion as kept by pins, so pins could end early on a nearly full disk.
+- A listener's low-priority merge can hold the commit lock while urgent ones wait.
+- Beside voters with 380 MiB disks, a listener that was killed during its copy was still copying 120 s after its restart.

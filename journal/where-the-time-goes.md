@@ -6,6 +6,8 @@ One machine has no room for five voters, twenty two-core listeners and generator
 So only separate machines can say where the time goes in each phase of the main job, when the store is larger than the listeners' memory: the fill, the first minute, steady traffic, doubled writes, a restart of all listeners, and a failover.
 The smallest cluster that answers it is Tessellate's own, with six generators: 128 cores.
 
+[The last section](#after-the-work-on-speed) repeats the run after the changes that it led to.
+
 ## Outcome
 
 **The largest gap is not a slow phase, but a collapse.** After a restart of all listeners at the brief's load, the cluster never came back: 16 of the 20 ran out of heap, and 8.9 million reads failed.
@@ -73,3 +75,36 @@ We had expected the restart to cost a few hundred thousand reads, as it did at 2
 ## After the work on speed
 
 The question is whether the same twenty listeners now recover from a restart at the brief's load, and what the changes did to the other phases. The collapse showed only with twenty pools and a real network, so the cluster is the same.
+
+**They recover, but ten times as many reads fail while they are away.** The calm phases are as before. None of 177 million answers under full traffic was wrong, no write failed, no listener died, and Ledgerview's totals were exact after each of those three runs.
+
+This is one run of `c9d288493`, on other machines of the same sizes, for 42 core-hours. The bare program's two round trips took 5 ms, with a p99 of 29, as before. `train` failed on two of the twenty two-core machines, for a reason that we did not record, so those listeners had no trained caches.
+
+| Phase | It took | Before | The limit | Half; 90%; last | Computing; kernel; kept; idle | Why the last were last |
+|---|---|---|---|---|---|---|
+| The fill | 77 s | 59 s | 21 s | 55; 63; 77 s | 31; 28; 7; 33% | Not traced. Copies still wait for the followers' conversions |
+| The first minute | Reads: p50 18 ms, p99 75 | 21, 86 | 5 and 29 ms | | 34; 42; 16; 8% | Threads queued for a core |
+| Steady traffic | Reads: 17, 70. Writes: 11, 18 | 17.5, 70. 12, 22 | The same | | 32; 43; 16; 9% | `request` ran for 0.35 s a second, and queued for 0.97 |
+| Doubled writes | Reads: 21, 86. Writes: 13, 21 | 25, 107. 11, 19 | The same | | 38; 41; 16; 5% | Merges queued for a core five times as long as they ran |
+| All listeners restart | Ready in 19 s. No read failed after 14 s | Never normal | About 4 s | 9; 12; 19 s | 59; 29; 10; 2% | More work: the compilers took 0.37 core, and queued for 1.2 |
+| The leader is killed | Slowest write 449 ms, and read 498 | 553, 229 | 310 ms | | The successor: 36; 24; 2; 37% | It waited out the silence, and then ran cold code |
+
+Followers now take a part of the calm reads from these saturated listeners: 2% in steady traffic, and 9% with doubled writes. So the better read p99s are not all the listeners' own. No leader handed over. Ledgerview's lag p99 was 115 ms, and 467 with doubled writes.
+
+| Seconds after the listeners start | Reads answered a second | Failed | Failed before | At the followers, a second |
+|---|---|---|---|---|
+| The 10 s before | 233,000 | **1,665,838** | 108,408 | 226,000, against 387,000 |
+| 0 to 16 | 312,000 | **1,406,401** | 212,711 | 259,000, against 339,000 |
+| 16 to 40 | 417,000 | 0 | 11,683 | 217,000 |
+| 40 to 80 | 420,000 | 0 | 8,527,607 | 149,000 |
+| 80 to 113 | 412,000 | 0 | 617 | 82,000 |
+
+The write p99 of the median second stayed under 21 ms throughout, where it had reached 52. Ledgerview's lag reached 2.0 s.
+
+**The followers were as busy as before, and answered 57,000 reads a second each instead of 97,000.** For each read, their list threads took 2.2 times as long, and they sent twice the packets. They refused almost nothing: the clients shed the rest.
+
+### What stands in the way
+
+- **Calm reads:** the listeners' cores are full, and the tunnels and the hosts take about 60% of them. The node's own work is 0.7 core.
+- **A restart:** the followers' capacity, and then [cold code](cold-code.md). A minute later the listeners were still compiling.
+- **The fill:** [the conversion](a-copy-keeps-its-gains.md) comes before the first byte.

@@ -361,6 +361,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [The copies of indexes got a voter killed for lack of memory](copies-of-indexes-kill-a-voter.md) |
+| fixed | [Listeners that are always a little behind never feed a newcomer](distant-listeners-starve-newcomers.md) |
 | fixed | [Raising the format level could stop a listener's flushes](an-upgrade-stops-a-listeners-flushes.md) |
 | fixed | [Reads waited for seconds at a node that refused almost none](reads-wait-seconds-at-a-node.md) |
 | fixed | [Restarted listeners stayed overloaded, beside idle followers](overload-spreads-through-key-ranges.md) |
@@ -531,6 +533,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A client's puts waited behind its batches of renames](puts-wait-behind-batches-of-renames.md) |
 | narrowed | [A voter's reads could slow its writes by a quarter of a second](voters-reads-slow-their-writes.md) |
 | narrowed | [A bulk job put the listeners out of service](bulk-job-outruns-the-listeners.md) |
 | fixed | [One long merge stopped a small listener](a-long-merge-stops-a-small-listener.md) |

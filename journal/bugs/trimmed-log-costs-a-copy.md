@@ -27,3 +27,7 @@ Up to 1 GiB more log on each node while a copy lags, and 48 MiB of heap for its 
 ## What remains
 
 A node still begins again if it stands still for a minute and for longer than the retention, or lacks more log than a lease may hold. Nodes of 0.6.0 neither hold nor ask.
+
+## A paused voter
+
+Independent model-run testing of copies paused a wiped voter for 20 to 25 s in the middle of its copy. In both of two runs it began again from another voter, and then served. By reading, it takes its own pause for its source's silence. That is open, and has no test yet.
