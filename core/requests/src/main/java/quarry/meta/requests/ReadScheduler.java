@@ -152,9 +152,13 @@ public final class ReadScheduler {
     parked.wake();
   }
 
-  /** Writers need checks and birth tokens, and mirrors need changes, however many others read. */
+  /**
+   * Writers need checks and birth tokens, and mirrors need changes, however many others read. A pin
+   * is closed without retries, so a refusal would leave it open for its whole lease.
+   */
   private boolean isWithinAllowance(Call call) {
     return call.request().hasReadIndex()
+        || call.request().hasClosePin()
         || call.operation().queue() == Operation.Queue.CHANGES
         || readers.allowance().take(call.credential(), call.work(), loop.nanos());
   }

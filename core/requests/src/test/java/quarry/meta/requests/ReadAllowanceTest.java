@@ -13,6 +13,7 @@ import quarry.meta.protocol.call.Call;
 import quarry.meta.protocol.call.FairShare;
 import quarry.meta.protocol.call.LocalCall;
 import quarry.meta.protocol.wire.Cause;
+import quarry.meta.protocol.wire.ClosePin;
 import quarry.meta.protocol.wire.ReadChanges;
 import quarry.meta.protocol.wire.ReadIndex;
 import quarry.meta.protocol.wire.Reply;
@@ -126,6 +127,8 @@ class ReadAllowanceTest {
     submit.accept(Request.newBuilder().setReadIndex(ReadIndex.newBuilder().setBirthToken(true)));
     submit.accept(Request.newBuilder().setReadChanges(ReadChanges.getDefaultInstance()));
     assertThat(refused).isEmpty();
+    submit.accept(Request.newBuilder().setClosePin(ClosePin.newBuilder().setPinId(1)));
+    assertThat(refused).as("a pin is closed only once").isEmpty();
     submit.accept(Request.newBuilder().setSummarize(Summarize.getDefaultInstance()));
     assertThat(refused).hasSize(1);
 
