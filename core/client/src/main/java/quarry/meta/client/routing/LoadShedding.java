@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Decides when waiting reads are refused before their deadline. A burst, a deep pipeline and the
@@ -28,7 +29,7 @@ final class LoadShedding {
   private static final long ALLOWED_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
   private long sampledAt;
-  private int sampledLength;
+  private int sampledUnanswered;
   private int growingSamples;
   private long growingSince;
   private boolean turnedAway;
@@ -49,12 +50,13 @@ final class LoadShedding {
   /**
    * Takes from the queue the reads that should be refused now.
    *
+   * @param owed counts the reads at nodes, whose return to the queue is no growth
    * @param nodesAreBusy whether the reads wait for load, and not for a node to come back
    */
-  List<Call> shed(ArrayDeque<Call> reads, boolean nodesAreBusy, long now) {
+  List<Call> shed(ArrayDeque<Call> reads, IntSupplier owed, boolean nodesAreBusy, long now) {
     hasEmptied |= reads.isEmpty();
     if (now - sampledAt >= SAMPLE_NANOS) {
-      sample(reads, nodesAreBusy, now);
+      sample(reads, reads.size() + owed.getAsInt(), nodesAreBusy, now);
     }
     List<Call> shed = new ArrayList<>(0);
     while (samplesLeft > 0 && nodesAreBusy && waitOfOldest(reads, now) > ALLOWED_WAIT_NANOS) {
@@ -64,8 +66,8 @@ final class LoadShedding {
     return shed;
   }
 
-  private void sample(ArrayDeque<Call> reads, boolean nodesAreBusy, long now) {
-    boolean grew = nodesAreBusy && (turnedAway || reads.size() > sampledLength);
+  private void sample(ArrayDeque<Call> reads, int unanswered, boolean nodesAreBusy, long now) {
+    boolean grew = nodesAreBusy && (turnedAway || unanswered > sampledUnanswered);
     growingSamples = grew ? growingSamples + 1 : 0;
     if (waitOfOldest(reads, now) < ALLOWED_WAIT_NANOS) {
       growingSince = now;
@@ -78,7 +80,7 @@ final class LoadShedding {
     hasShed = false;
     hasEmptied = false;
     sampledAt = now;
-    sampledLength = reads.size();
+    sampledUnanswered = unanswered;
     turnedAway = false;
   }
 

@@ -283,7 +283,12 @@ final class Router {
 
   /** Takes out the waiting reads that an overload leaves no hope for. */
   List<Call> shed() {
-    return shedding.shed(reads, !reads.isEmpty() && balancer.isOverloaded(now), now);
+    return shedding.shed(
+        reads, this::owedReads, !reads.isEmpty() && balancer.isOverloaded(now), now);
+  }
+
+  private int owedReads() {
+    return remotes.all().stream().mapToInt(Remote::owedReads).sum();
   }
 
   boolean hasWaiting() {

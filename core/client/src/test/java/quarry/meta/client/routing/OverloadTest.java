@@ -99,6 +99,22 @@ class OverloadTest {
   }
 
   @Test
+  void refusedReadsThatReturnToTheQueueAreNotTakenForNewOnes() {
+    cluster.stream(STAT, 300, 2 * PEAK_PER_MS);
+    listener.answersAtOnce = 1;
+    listener.answersEveryMs = 4;
+    listener.script = request -> Replies.overloaded("writes come first");
+    List<Result> burst = offer(1, 3000);
+    cluster.run(2500);
+    listener.answersAtOnce = PEAK_PER_MS;
+    listener.answersEveryMs = 1;
+    listener.script = request -> Replies.ok(1);
+    burst.forEach(cluster::finish);
+
+    assertThat(burst.stream().filter(result -> !succeeded(result)).count()).isZero();
+  }
+
+  @Test
   void refusalsForLoadAreWaitedOutAndNotTakenToTheLeader() {
     listener.script = request -> Replies.overloaded("full");
     listener.reads.clear();
