@@ -81,7 +81,7 @@ class ListenerOutageTest {
   }
 
   @Test
-  void followersHelpOverloadedListenersAndOweNoMoreThanTheyAnswerPromptly() {
+  void followersTakeAllThatOverloadedListenersCannotAnswerPromptly() {
     listeners.forEach(ListenerOutageTest::slow);
     offer(2000, 9);
     results.clear();
@@ -91,6 +91,26 @@ class ListenerOutageTest {
     assertThat(results.stream().mapToLong(result -> result.tookMs).max().orElseThrow())
         .isLessThan(100);
     assertThat(cluster.node("v1").reads).isEmpty();
+  }
+
+  @Test
+  void followersGetNoBacklogFromASurgeThatNobodyCanAnswer() {
+    listeners.forEach(ListenerOutageTest::slow);
+    for (int tenth = 0; tenth < 60; tenth++) {
+      offer(100, 30);
+      // 50 ms of their work and a trial, with a tenth to spare.
+      assertThat(followers).extracting(Node::owed).allMatch(owed -> owed <= 175);
+    }
+
+    assertThat(failures()).isPositive();
+    assertThat(cluster.node("v1").reads).isEmpty();
+  }
+
+  @Test
+  void followersStayIdleWhileTheListenersThatSurviveKeepUp() {
+    listeners.subList(0, 9).forEach(ListenerOutageTest::kill);
+
+    assertThat(readsAtFollowers(4000, 5)).isZero();
   }
 
   @Test
