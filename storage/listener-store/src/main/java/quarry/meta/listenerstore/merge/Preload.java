@@ -2,7 +2,7 @@ package quarry.meta.listenerstore.merge;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,8 +44,8 @@ public final class Preload implements StoreMemory {
   private final RunPages pages;
   private final Deque<Part> parts = new ArrayDeque<>();
 
-  /** The keys for which each run's parts were last queued. */
-  private final Map<Run, KeptKeys> queuedFor = new HashMap<>();
+  /** The keys for which each run's parts were last queued. Ordered, so that a seed replays. */
+  private final Map<Run, KeptKeys> queuedFor = new LinkedHashMap<>();
 
   /** The runs whose indexes and filters have been pinned, or are queued for that. */
   private final Set<Run> pinned = new LinkedHashSet<>();
