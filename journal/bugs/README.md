@@ -533,6 +533,10 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [A voter with overloaded writes gives its readers too little](busy-voter-gives-readers-too-little.md) |
+| fixed | [A few seeds of the simulator do not replay exactly](a-few-seeds-do-not-replay.md) |
+| fixed | [A client shed a burst when a node refused part of it](refused-reads-count-as-a-growing-queue.md) |
+| fixed | [A busy voter kept snapshots that had been closed](busy-voter-keeps-closed-snapshots.md) |
 | fixed | [A client's puts waited behind its batches of renames](puts-wait-behind-batches-of-renames.md) |
 | narrowed | [A voter's reads could slow its writes by a quarter of a second](voters-reads-slow-their-writes.md) |
 | narrowed | [A bulk job put the listeners out of service](bulk-job-outruns-the-listeners.md) |
