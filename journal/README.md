@@ -80,6 +80,7 @@ code changes, so they may use [older names](#older-names). [The architecture](..
 | [five-times-the-writes](five-times-the-writes.md) | What limits writes at 100,000 a second | Partly |
 | [table-b-before-0.6.0](table-b-before-0.6.0.md) | Runs with data in memory beside 0.5.0, and what following costs | A measurement |
 | [overload](overload.md) | Which collapses under overload are fixed, and what the others need | Partly |
+| [at-the-limits](at-the-limits.md) | The writes that a listener follows, and its cold reads, beside 0.6.0 | A measurement |
 | [write-admission](write-admission.md) | The leader admits only what it can finish soon, and the client sends only what can be answered in time | Yes |
 | [old-records](old-records.md) | A voter searches RocksDB's tables itself, and reads a batch's blocks together | Yes |
 

@@ -1,0 +1,38 @@
+# The limits, beside 0.6.0
+
+`testing/bench/limits.py` ran `7bdc70d98` and the new code in turns on an idle 32-core machine, three times each. No answer was wrong. Cells list the runs in order.
+
+## Writes
+
+The new code is `3bf495f0e`. The stores had 25 million keys of `iceberg`, scaled to a full-size listener's memory, and aged only by `bench create`. Three voters shared 18 cores. Each run started every node cold, warmed up for 15 s, and was timed for 25 s.
+**That is too short to show a sustained rate,** for which we ask five minutes. Both builds did all the offered writes, and none failed.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| **Four cores, 80,000 writes/s, 50,000 reads/s** | | |
+| The listener's staleness at the start; at the end, s | 6.0, 5.9, 5.5; 22, 23, 23 | 1.6, 0.5, 2.1; 0.0, 0.1, 1.2 |
+| Reads/s that it answered | 0, 0, 0 | 1,426, 7,239, 0 |
+| Its cores; of those, merges | 1.0; 0.34 | 2.2 to 2.5; 1.6 |
+| Read p99, ms | 38, 20, 20 | **140, 270, 57** |
+| Write p99, ms | 187, 42, 79 | 29, 28, 28 |
+| **Two cores, 45,000 writes/s, 20,000 reads/s** | | |
+| Staleness | 2.1, 2.4, 2.7; 14, 13, 12 | 1.3, 1.0, 0.4; 0.1, 0.1, 0.0 |
+| Reads/s that it answered | 0, 0, 0 | 115, 801, 2,193 |
+| Its cores; of those, merges | 1.0; 0.32 | 1.6; 1.0 |
+| Failed reads | 25,287, 0, 24,987 | 0, 0, 0 |
+| Read p99, ms | Failures, 272, failures | 59, 67, 391 |
+| Ledgerview's lag p99, ms | 218, 215, 221 | **561, 807, 881** |
+| **Four cores, 60,000 writes/s, and voters with little memory** | | |
+| Staleness | 4.5, 5.0, 4.4; 22, 19, 19 | 4.9, 0.9, 1.1; 0.7, 0.0, 1.0 |
+| Reads/s that it answered | 0, 0, 0 | 511, 71, 31 |
+| Failed reads | 0, 0, 0 | 0, **5,315**, 0 |
+| Read p99; write p99, ms | 741, 23, 461; 680, 43, 227 | 62, 93, 61; 66, 38, 37 |
+| The three voters' cores | 13.2, 12.2, 12.5 | 9.8, 10.0, 10.1 |
+
+- **The listener now follows these rates, and 0.6.0's did not.** By the growth of its lag, 0.6.0 applied about 26,000 of the 80,000 writes a second. Part of the gain on four cores is that of [the earlier helpers](merging-on-several-cores.md).
+- **But it answers almost none of the reads, so every floor is missed.** The followers answer them, in both builds. It began each timed stretch behind, and its merges' backlog was often full. We infer that applying still stalls for a free buffer, so that clients find it late and go to the followers. That is not traced, nor whether it ends once the code is warm.
+- The read p99 on four cores is worse than 0.6.0's, whose listener was simply out of service. Ledgerview's lag on two is worse too. The 5,315 failed reads are unexplained.
+
+### What stands in the way
+
+Merges take 20 µs a write, or 1.6 cores at 80,000. [Making rows cheaper](cheaper-rows.md) gained a tenth. A four-core listener still leaves 1.5 cores idle while its backlog is full, so the next step is to find what its workers wait for. A scaled store's buffers hold a small fraction of a second of such writes, where real ones hold several seconds, so try real ones too.
