@@ -101,7 +101,7 @@ Followers now take a part of the calm reads from these saturated listeners: 2% i
 
 The write p99 of the median second stayed under 21 ms throughout, where it had reached 52. Ledgerview's lag reached 2.0 s.
 
-**The followers were as busy as before, and answered 57,000 reads a second each instead of 97,000.** For each read, their list threads took 2.2 times as long, and they sent twice the packets. They refused almost nothing: the clients shed the rest.
+**The followers are no slower, but [stats are now shed with lists](bugs/stats-are-shed-with-lists.md).** Before, followers put lists off until they timed out, and answered the stats. The nodes refused almost nothing: the clients shed the rest.
 
 ### What stands in the way
 

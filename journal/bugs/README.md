@@ -533,6 +533,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [While followers stand in, stats are shed with lists](stats-are-shed-with-lists.md) |
 | open | [A voter with overloaded writes gives its readers too little](busy-voter-gives-readers-too-little.md) |
 | fixed | [A few seeds of the simulator do not replay exactly](a-few-seeds-do-not-replay.md) |
 | fixed | [A client shed a burst when a node refused part of it](refused-reads-count-as-a-growing-queue.md) |
