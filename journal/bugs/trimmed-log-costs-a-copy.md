@@ -30,4 +30,8 @@ A node still begins again if it stands still for a minute and for longer than th
 
 ## A paused voter
 
-Independent model-run testing of copies paused a wiped voter for 20 to 25 s in the middle of its copy. In both of two runs it began again from another voter, and then served. By reading, it takes its own pause for its source's silence. That is open, and has no test yet.
+Independent model-run testing of copies paused a wiped voter for 20 to 25 s in the middle of its copy. In both of two runs it began again from another voter, and then served. That is open.
+
+If it wakes to its timers before its messages, it blames its source for its own pause, and leaves for another voter. Two checks of `SourceTimeouts` do so, each by itself: `isSilent`, and `hasHung` after a pause of 20 s. A fix must cover both.
+`LogLeaseTest.aPausedVoterKeepsItsSource` shows that, and is expected to fail. It passed with both checks taken out, but not with only one. In its control, which passes, the voter's clock stops with it.
+The other tests of `LogLeaseTest` miss it because they count bytes. Simulated voters have files in common, so a copy goes on at another voter where it had stopped.

@@ -7,9 +7,11 @@ import static quarry.meta.simulation.world.World.MILLIS;
 import static quarry.meta.simulation.world.World.SECONDS;
 
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import quarry.meta.consensus.DiskAllowance;
 import quarry.meta.protocol.wire.Request;
 import quarry.meta.simulation.cluster.Machine;
@@ -51,6 +53,17 @@ class LogLeaseTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/trimmed-log-costs-a-copy.md")
+  void aPausedVoterKeepsItsSource() {
+    assertPausedVoterKeepsSource(false);
+  }
+
+  @Test
+  void aVoterWhoseClockStoppedWithItKeepsItsSource() {
+    assertPausedVoterKeepsSource(true);
+  }
+
+  @Test
   void aNodeThatIsGoneKeepsItsLeaseForAMinute() {
     Story story = story(1);
     Machine listener = story.cluster.machine("l1");
@@ -89,6 +102,28 @@ class LogLeaseTest {
     story.cluster.voters().forEach(voter -> node(voter).replica().onSpace(tight));
 
     assertAllTrimWithin(story, 10 * SECONDS);
+  }
+
+  /**
+   * Real voters share no files, so another source means another copy. The seed decides whether the
+   * voter wakes to its timers or to its messages.
+   */
+  private static void assertPausedVoterKeepsSource(boolean clockStops) {
+    for (long seed = 1; seed <= 6; seed++) {
+      Story story = story(seed);
+      Machine voter = story.followers().getFirst();
+      copyHalf(story, voter);
+      String source = sourceOf(voter);
+
+      node(voter).process().pause(20 * SECONDS, clockStops);
+      story.world.runFor(22 * SECONDS);
+
+      assertThat(sourceOf(voter)).as("the source with seed %d", seed).isEqualTo(source);
+    }
+  }
+
+  private static String sourceOf(Machine machine) {
+    return Objects.requireNonNull(Tree.statusOf(machine).transfer()).sourceId();
   }
 
   private static void suffer(Story story, Machine machine, Setback setback, long nanos) {
