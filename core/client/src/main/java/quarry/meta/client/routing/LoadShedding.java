@@ -28,6 +28,9 @@ final class LoadShedding {
   /** The wait that it allows: enough to keep the nodes fed. */
   private static final long ALLOWED_WAIT_NANOS = MILLISECONDS.toNanos(100);
 
+  /** So few reads cost nothing to keep, and may be a pool of blocking callers that is starting. */
+  private static final int FEW_READS = 32;
+
   private long sampledAt;
   private int sampledUnanswered;
   private int growingSamples;
@@ -74,6 +77,7 @@ final class LoadShedding {
     }
     boolean begins =
         growingSamples >= SAMPLES
+            && (turnedAway || unanswered > FEW_READS)
             && waitOfOldest(reads, now) > BEGIN_WAIT_NANOS
             && willRunOut(reads.getFirst(), now);
     samplesLeft = begins || (hasShed && !hasEmptied) ? SAMPLES : Math.max(0, samplesLeft - 1);

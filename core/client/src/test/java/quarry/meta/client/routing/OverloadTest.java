@@ -2,6 +2,7 @@ package quarry.meta.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -112,6 +113,21 @@ class OverloadTest {
     burst.forEach(cluster::finish);
 
     assertThat(burst.stream().filter(result -> !succeeded(result)).count()).isZero();
+  }
+
+  @Test
+  void aFewCallersThatJoinOneByOneWaitOutRefusals() {
+    cluster.stream(STAT, 300, 2 * PEAK_PER_MS);
+    listener.script = request -> Replies.overloaded("writes come first");
+    List<Result> reads = new ArrayList<>();
+    for (int caller = 0; caller < 8; caller++) {
+      reads.addAll(offer(1, 1));
+      cluster.run(230);
+    }
+    listener.script = request -> Replies.ok(1);
+    reads.forEach(cluster::finish);
+
+    assertThat(reads).allMatch(OverloadTest::succeeded);
   }
 
   @Test
