@@ -533,6 +533,8 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| fixed | [A client shed the reads of a few blocking callers](few-callers-are-shed.md) |
+| fixed | [The fault checker called a right period wrong](checker-misses-an-unseen-filling.md) |
 | open | [While followers stand in, stats are shed with lists](stats-are-shed-with-lists.md) |
 | open | [A voter with overloaded writes gives its readers too little](busy-voter-gives-readers-too-little.md) |
 | fixed | [A few seeds of the simulator do not replay exactly](a-few-seeds-do-not-replay.md) |

@@ -90,13 +90,19 @@ final class ExactPeriods extends Checker {
 
   /**
    * Where only the later part of a gap was filled, its first period followed before it was filled.
-   * No neighbour then confirms its first index, so the log must.
+   * If no read saw it then, it must at least leave out no time and no index. No neighbour confirms
+   * its first index, so the log must.
    */
   private boolean beginsFilling(Period period, Period before) {
+    List<Period> unfilled =
+        replaced.stream().filter(old -> old.startMs() == period.startMs()).toList();
+    boolean hadFollowed =
+        unfilled.isEmpty()
+            ? before.endMs() == period.startMs() && period.firstIndex() <= before.lastIndex()
+            : unfilled.stream().anyMatch(old -> follows(old, before));
     return period.complete()
         && !before.complete()
-        && replaced.stream()
-            .anyMatch(old -> old.startMs() == period.startMs() && follows(old, before))
+        && hadFollowed
         && facts.log.entries().values().stream()
             .map(List::getFirst)
             .allMatch(

@@ -100,6 +100,14 @@ class ExactPeriodsTest {
     assertThat(story.broken()).hasSize(broken);
   }
 
+  @ParameterizedTest
+  @CsvSource({"21, 10, 0", "21, 2, 1", "5, 10, 1"})
+  void thatMayHappenBeforeAnyReadSeesTheGap(long lastInGap, long first, int broken)
+      throws IOException {
+    read(23, period(0, 1, lastInGap, false, 8000), period(1000, first, 19, true, 2000));
+    assertThat(story.broken()).hasSize(broken);
+  }
+
   @Test
   void aPeriodMayNotShowBeforeTheEntryThatClosesIt() throws IOException {
     read(9, FIRST);
