@@ -36,3 +36,21 @@ The new code is `3bf495f0e`. The stores had 25 million keys of `iceberg`, scaled
 ### What stands in the way
 
 Merges take 20 µs a write, or 1.6 cores at 80,000. [Making rows cheaper](cheaper-rows.md) gained a tenth. A four-core listener still leaves 1.5 cores idle while its backlog is full, so the next step is to find what its workers wait for. A scaled store's buffers hold a small fraction of a second of such writes, where real ones hold several seconds, so try real ones too.
+
+## A cold listener
+
+The new code is `642bd7254`. One voter and a two-core listener had 25 million keys of the mix, and 20,000 writes/s. The steps ran in this order, for 6 s each, after 40 s of warm-up.
+
+| | 0.6.0 | Now |
+|---|---|---|
+| Lone callers' read p99 at 20,000/s, ms | 81, 15, 93 | 44, 10, 123 |
+| At 25,000 | 7.6, 13, 8.6 | **44, 23, 39** |
+| At 30,000 | 17, 43, 18 | 11, 24, 80 |
+| At 40,000 | 67, 262, 30 | 399, 57, 844 |
+| Calls that failed in those steps | 183, 457, 103 | 0, 0, 0 |
+| Their peak, in reads/s | 42,218, 40,736, 48,798 | 42,920, 44,548, 37,966 |
+| Away for 15 s: ready after, s | 10.3, 12.1, 10.7 | 12.7, 10.8, 12.5 |
+| Calls that failed then | 0, 0, 0 | **34,330, 32,377, 36,958** |
+
+**No floor holds, and two rows are worse.** The failures are [an open bug](bugs/sole-listeners-return-fails-reads.md). The p99 at 25,000 is not traced. Merges that no longer take turns, and the compiler's earlier loss of priority, are the suspects.
+0.6.0 itself did worse here than with 50 million keys and a store aged by real writes, so only the two columns can be compared.

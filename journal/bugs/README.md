@@ -533,6 +533,7 @@ One file for each cause. A *narrowed* bug takes more than it did, and its file s
 
 | State | Bug |
 |---|---|
+| open | [Reads fail when a sole voter's only listener returns](sole-listeners-return-fails-reads.md) |
 | fixed | [A client shed the reads of a few blocking callers](few-callers-are-shed.md) |
 | fixed | [The fault checker called a right period wrong](checker-misses-an-unseen-filling.md) |
 | open | [While followers stand in, stats are shed with lists](stats-are-shed-with-lists.md) |

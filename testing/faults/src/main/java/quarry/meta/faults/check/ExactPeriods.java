@@ -90,15 +90,17 @@ final class ExactPeriods extends Checker {
 
   /**
    * Where only the later part of a gap was filled, its first period followed before it was filled.
-   * If no read saw it then, it must at least leave out no time and no index. No neighbour confirms
-   * its first index, so the log must.
+   * If no read saw it then, the one before must lie wholly in a gap that reaches into it. No
+   * neighbour confirms its first index, so the log must.
    */
   private boolean beginsFilling(Period period, Period before) {
     List<Period> unfilled =
         replaced.stream().filter(old -> old.startMs() == period.startMs()).toList();
     boolean hadFollowed =
         unfilled.isEmpty()
-            ? before.endMs() == period.startMs() && period.firstIndex() <= before.lastIndex()
+            ? before.firstIndex() > before.lastIndex()
+                && before.endMs() == period.startMs()
+                && period.firstIndex() <= before.lastIndex()
             : unfilled.stream().anyMatch(old -> follows(old, before));
     return period.complete()
         && !before.complete()

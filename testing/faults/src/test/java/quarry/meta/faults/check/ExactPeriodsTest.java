@@ -101,10 +101,10 @@ class ExactPeriodsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"21, 10, 0", "21, 2, 1", "5, 10, 1"})
-  void thatMayHappenBeforeAnyReadSeesTheGap(long lastInGap, long first, int broken)
+  @CsvSource({"22, 21, 10, 0", "22, 21, 2, 1", "6, 5, 10, 1", "1, 12, 10, 1"})
+  void thatMayHappenBeforeAnyReadSeesTheGap(long from, long to, long first, int broken)
       throws IOException {
-    read(23, period(0, 1, lastInGap, false, 8000), period(1000, first, 19, true, 2000));
+    read(23, period(0, from, to, false, 8000), period(1000, first, 19, true, 2000));
     assertThat(story.broken()).hasSize(broken);
   }
 
