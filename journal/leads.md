@@ -96,3 +96,4 @@ These are model-written, from reading or from runs on a crowded machine.
 - `LastingViews.limit` counts runs that await deletion as kept by pins, so pins could end early on a nearly full disk.
 - A listener's low-priority merge can hold the commit lock while urgent ones wait.
 - Beside voters with 380 MiB disks, a listener that was killed during its copy was still copying 120 s after its restart.
+- `ForwardingTest.aStoppedStoreFailsNoReadThatAListenerCanAnswer` failed once in a full CI run. One of 100 boto3 threads got the TLS alert `decode_error` in its handshake with HAProxy. The proxy may have timed out a slow handshake on crowded cores. It is not traced.
